@@ -87,6 +87,24 @@ TEST_F(JobOutageTest, HostOfAFinishedTaskDiesBeforeTheNextCut) {
   EXPECT_EQ(get_job().state, wire::JobState::kRunning);
 }
 
+TEST_F(JobOutageTest, LaptopDiesAfterTheJobThatOnlyItRanHasStopped) {
+  battery_nodes = {kNode3};
+  for (const wire::JobState state : {wire::JobState::kDone, wire::JobState::kPaused}) {
+    done_task_count = state == wire::JobState::kDone ? 1 : 0;
+    start_with_unsaved_writes({kNode3});
+    run_job({kNode3});
+    run_for(1s);
+    ASSERT_EQ(get_job().state, state == wire::JobState::kDone ? state : wire::JobState::kRunning);
+    if (state == wire::JobState::kPaused) {
+      ASSERT_EQ(get_job_home(), kNode3);
+      call<wire::JobSummaryT>(wire::ControlJobRequestT{.name = "job", .action = wire::JobAction::kPause});
+      run_for(1s);
+    }
+    expect_freeze_without({kNode3});
+    EXPECT_EQ(get_job().state, state);
+  }
+}
+
 TEST_F(JobOutageTest, TwoSuccessiveHomesOfAFinishedJobDie) {
   start_with_unsaved_writes({});
   save_finished_job();

@@ -30,7 +30,8 @@ Simulation::Simulation(Scenario scenario)
       operator_(cluster_),
       faults_(cluster_, operator_, scenario_.expendable_nodes),
       power_(cluster_, operator_, faults_),
-      job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()) {}
+      job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()),
+      uneven_job_(cluster_, operator_) {}
 
 uint64_t Simulation::run() {
   const VirtualTimeLog log(scheduler_);
@@ -155,8 +156,9 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kViewChangeAlarm:
       recover();
       wait_for_thaws();
-      run_view_change_alarm(cluster_, operator_, faults_, power_, *clients_);
-      return recover();
+      run_view_change_alarm(cluster_, operator_, faults_, power_, *clients_, uneven_job_);
+      recover();
+      return uneven_job_.finish();
     case EventKind::kUpsSilence:
       return power_.silence_ups();
     case EventKind::kShutdown:

@@ -4,6 +4,7 @@
 #include "sim/fault_injector.h"
 #include "sim/power_events.h"
 #include "sim/scenario.h"
+#include "sim/uneven_job.h"
 
 namespace floe::sim {
 
@@ -51,6 +52,7 @@ class Simulation : public AsyncScope {
   FaultInjector faults_;
   PowerEvents power_;
   RingJob job_;
+  UnevenJob uneven_job_;
   wire::RegionT region_;
   CutId first_cut_ = kNoCut;
   /// Nodes that some request has asked to detach since the last recovery.

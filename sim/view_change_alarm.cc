@@ -36,12 +36,13 @@ enum class Action : uint8_t {
 class ViewChangeAlarm {
  public:
   ViewChangeAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, PowerEvents& power,
-                  ClientPool& clients)
+                  ClientPool& clients, UnevenJob& job)
       : cluster_(cluster),
         operator_(cluster_operator),
         faults_(faults),
         power_(power),
         clients_(clients),
+        job_(job),
         scheduler_(cluster.get_scheduler()),
         random_(cluster.get_world().random()) {}
 
@@ -182,6 +183,9 @@ class ViewChangeAlarm {
     operator_.set_entry_node(anchor_);
     generation_ = cluster_.get_record().generation;
     cluster_.get_cut_oracle().record_node_loss();
+    if (draw_chance(random_, 0.5)) {
+      start_job();
+    }
     run_for(kPhaseGap);
     for (const Action action : actions) {
       if (!freeze_ || !is_frozen()) {
@@ -189,6 +193,13 @@ class ViewChangeAlarm {
         wait_for_phase();
       }
     }
+  }
+
+  void start_job() {
+    std::vector<NodeId> hosts = list_active_nodes(cluster_.get_record());
+    std::erase_if(hosts, [this](NodeId node) { return node != anchor_ && draw_chance(random_, 0.3); });
+    job_.start(std::move(hosts));
+    record_task_hosts();
   }
 
   void run_action(Action action) {
@@ -250,15 +261,25 @@ class ViewChangeAlarm {
     }
   }
 
-  /// Returns a node that holds no unsaved write and no task, or none. The nodes of the present phase are likelier.
+  /// The simulator knows that an idle node holds nothing unless it has had a task. For a former host it takes the
+  /// record's claim, and the oracles check that claim.
+  bool may_lose(NodeId node) {
+    const ClusterRecord& record = cluster_.get_record();
+    return contains_node(idle_nodes_, node) &&
+           (!task_hosts_.contains(node) ||
+            (!has_job_progress(record, node) && !has_changed_since_base_cut(record, node)));
+  }
+
+  /// Returns a node that holds no unsaved write and no task, or none. Former hosts and the nodes of the present phase
+  /// are likelier.
   std::optional<NodeId> draw_victim(bool may_be_mains) {
     std::vector<NodeId> nodes;
     std::vector<NodeId> likely_nodes;
     for (const NodeId node : operator_.list_installed_nodes()) {
-      if (contains_node(idle_nodes_, node) && is_healthy(node) && !task_hosts_.contains(node) &&
-          (is_battery(node) || (may_be_mains && !do_laptops_write_))) {
+      if (may_lose(node) && is_healthy(node) && (is_battery(node) || (may_be_mains && !do_laptops_write_))) {
         nodes.push_back(node);
-        if (contains_node(phase_nodes_, node) || contains_node(list_leaving_nodes(cluster_.get_record()), node)) {
+        if (task_hosts_.contains(node) || contains_node(phase_nodes_, node) ||
+            contains_node(list_leaving_nodes(cluster_.get_record()), node)) {
           likely_nodes.push_back(node);
         }
       }
@@ -274,6 +295,9 @@ class ViewChangeAlarm {
     if (const std::optional<NodeId> node = draw_victim(dead_mains_count < kMaxDeadMainsCount)) {
       spdlog::info("sim: node {} dies", *node);
       dead_nodes_.insert(*node);
+      if (task_hosts_.contains(*node)) {
+        count_probe<"sim.former_host_died">();
+      }
       cluster_.get_lost_disk_counter().record_replacement(*node);
       silence_node(cluster_, faults_, random_, *node);
     }
@@ -306,11 +330,16 @@ class ViewChangeAlarm {
         }
         run_until([this] { return is_frozen(); }, 1s);
       }
+      // The record shows the commit, which precedes the seals. Only a reply says that the freeze survives a power cut.
+      while (is_frozen() && !is_completed() && scheduler_.now() < alarm_time_ + kViewAlarmDeadline) {
+        run_for(100ms);
+        raise_alarm();
+        reply = cluster_.run(std::move(*freeze_));
+      }
       count_probe<"sim.alarm_retried">();
     }
-    FLOE_CHECK(deadline_ < kViewAlarmDeadline ? is_frozen() : is_completed(),
-               "no freeze completed within {} s of an alarm during view changes: {}", to_seconds(kViewAlarmDeadline),
-               reply ? reply->reason : reply.error().message);
+    FLOE_CHECK(is_completed(), "no freeze completed within {} s of an alarm during view changes: {}",
+               to_seconds(kViewAlarmDeadline), reply ? reply->reason : reply.error().message);
     const ClusterRecord& record = cluster_.get_record();
     FLOE_CHECK(record.generation == generation_, "the space was rolled back, although no fault destroyed a write");
     for (const auto& job : record.cuts.back()->jobs) {
@@ -327,6 +356,7 @@ class ViewChangeAlarm {
   FaultInjector& faults_;
   PowerEvents& power_;
   ClientPool& clients_;
+  UnevenJob& job_;
   Scheduler& scheduler_;
   Random random_;
 
@@ -355,8 +385,8 @@ class ViewChangeAlarm {
 }  // namespace
 
 void run_view_change_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
-                           PowerEvents& power, ClientPool& clients) {
-  ViewChangeAlarm(cluster, cluster_operator, faults, power, clients).run();
+                           PowerEvents& power, ClientPool& clients, UnevenJob& job) {
+  ViewChangeAlarm(cluster, cluster_operator, faults, power, clients, job).run();
 }
 
 }  // namespace floe::sim

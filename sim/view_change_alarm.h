@@ -2,6 +2,7 @@
 
 #include "sim/client_pool.h"
 #include "sim/power_events.h"
+#include "sim/uneven_job.h"
 
 namespace floe::sim {
 
@@ -13,6 +14,6 @@ namespace floe::sim {
 /// whose deadline is too short for that must succeed in a retry. Then cuts the power, so that the oracles check the
 /// cut.
 void run_view_change_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
-                           PowerEvents& power, ClientPool& clients);
+                           PowerEvents& power, ClientPool& clients, UnevenJob& job);
 
 }  // namespace floe::sim
