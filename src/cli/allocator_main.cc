@@ -32,10 +32,10 @@ void* allocate_block(const char* name, bool is_empty, Arguments... arguments) {
 
 extern "C" void* malloc(size_t size) noexcept { return allocate_block<malloc>("malloc", size == 0, size); }
 
-extern "C" void* calloc(size_t count, size_t size) noexcept {
-  return allocate_block<calloc>("calloc", count == 0 || size == 0, count, size);
+extern "C" void* calloc(size_t nmemb, size_t size) noexcept {
+  return allocate_block<calloc>("calloc", nmemb == 0 || size == 0, nmemb, size);
 }
 
-extern "C" void* realloc(void* block, size_t size) noexcept {
-  return allocate_block<realloc>("realloc", size == 0, block, size);
+extern "C" void* realloc(void* ptr, size_t size) noexcept {
+  return allocate_block<realloc>("realloc", size == 0, ptr, size);
 }

@@ -256,7 +256,7 @@ Future<> UserfaultMapping::remove_client(ClientId client) {
   if (!removed) {
     co_return Ok{};
   }
-  const std::shared_ptr<ClientPageTable> page_table = removed.mapped();
+  const std::shared_ptr<ClientPageTable>& page_table = removed.mapped();
   if (page_table->get_writable_count() <= kSlicePageCount) {
     page_table->write_protect(ipc::kAllPages);
     co_return Ok{};

@@ -137,7 +137,8 @@ void disable_preallocation() {
   int error_number = ENOENT;
   for (const std::string& path : plan.program_paths) {
     // The node cannot serve a CallFilter of the child before this call has succeeded.
-    ipc::make_unobserved_call(SYS_execve, reinterpret_cast<long>(path.c_str()), plan.arguments.data(),
+    ipc::make_unobserved_call(SYS_execve, reinterpret_cast<long>(path.c_str()),
+                              static_cast<const void*>(plan.arguments.data()),
                               reinterpret_cast<long>(plan.environment.data()));
     // An inaccessible directory in PATH also yields EACCES, and must not mask ENOENT.
     const int attempt_error_number = errno;
