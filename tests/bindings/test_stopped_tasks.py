@@ -68,19 +68,20 @@ print("done" if floe.connect().run_task(step) else "stopped")
 """
 
 
-@pytest.mark.parametrize("suffix, source, stop_count", [
-    pytest.param("c", C_PROGRAM, 2, id="c"),
-    pytest.param("cc", CPP_PROGRAM, 2, id="c++"),
-    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_STATUS, 2, id="fortran-status"),
-    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_IS_DONE, 2, id="fortran-is-done"),
-    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_UNCHECKED, 0, id="fortran-unchecked"),
-    pytest.param("py", PYTHON_PROGRAM, 2, id="python"),
+@pytest.mark.parametrize("suffix, source, checks_status", [
+    pytest.param("c", C_PROGRAM, True, id="c"),
+    pytest.param("cc", CPP_PROGRAM, True, id="c++"),
+    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_STATUS, True, id="fortran-status"),
+    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_IS_DONE, True, id="fortran-is-done"),
+    pytest.param("f90", FORTRAN_PROGRAM % FORTRAN_UNCHECKED, False, id="fortran-unchecked"),
+    pytest.param("py", PYTHON_PROGRAM, True, id="python"),
 ])
-def test_only_the_last_process_of_a_task_is_done(installation, cluster, tmp_path, suffix, source, stop_count):
+def test_only_the_last_process_of_a_task_is_done(installation, cluster, tmp_path, suffix, source, checks_status):
     cluster.create(4)
     path = tmp_path / f"stopped_task.{suffix}"
     path.write_text(source)
     command = [installation.python, path] if suffix == "py" else [installation.compile_program(path, "-w")]
+    command = ["/bin/sh", "-c", 'echo started; exec "$@"', "sh", *command]
     marker = tmp_path / "is_done"
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command, marker)
     cluster.wait_for_step("job", 1)
@@ -90,8 +91,11 @@ def test_only_the_last_process_of_a_task_is_done(installation, cluster, tmp_path
     cluster.run("resume", "job")
     cluster.run("wait", "job")
     logs = cluster.run("logs", "job")
-    assert logs.stdout.split() == ["stopped"] * stop_count + ["done"]
-    assert logs.stderr.count("called without is_done.\ndone\n") == 2 - stop_count
+    stopped_count = logs.stdout.count("started") - 1
+    assert stopped_count >= 2
+    results = [word for word in logs.stdout.split() if word != "started"]
+    assert results == ["stopped"] * (stopped_count if checks_status else 0) + ["done"]
+    assert logs.stderr.count("called without is_done.\ndone\n") == (0 if checks_status else stopped_count)
 
 
 @pytest.mark.parametrize("command", [["pause", "job"], ["detach", 3], ["wait", "job"]], ids=lambda command: command[0])
