@@ -1,14 +1,37 @@
 # Leads
 
+## Reproduced
+
+Independent testers (models) reproduced each of these. None has a fix or a test.
+
+| Area | What happens | Cause |
+|---|---|---|
+| Undoing, hard links | After the cut a step runs `ln -f archive/1991 forcing`. A restore then overwrites `archive/1991`, and names nothing. It also rewrites a hard-linked backup of a file that the job has replaced by a rename. | `FileRestorer::write_original_file` writes in place into the inode that is now at the path. |
+| Undoing, other writers | A restore deletes or overwrites a file that another program has replaced or extended, if the job's writes can explain its size. After `rm -r current; mv queue/2 current` it overwrites the only copy of `queue/2/data`. A file that is renamed back loses its mode, owner and time. | `is_size_explained` has only an upper bound and no inode identity. The rename of a directory does not log its target. |
+| Replaced processes | Checkpoints erase a log, and name nothing, if each process truncates it in its first step, or a wrapper renames or removes it. A header repeats, and an exclusive `open` pauses the job. At 36616be only a move or a restore did so. | Only a truncating `open` before the first step is recognized. |
+| View change | A leaving writer was killed at the stop point, 100 ms after its flush. In 2 of 4 runs it was never dropped, and every freeze failed. | Probably it keeps or regains its change mark, because its client still tries to write. |
+
+## Not diagnosed
+
 Testers and developers (all models) saw each of these, but none is diagnosed or has a test. Most were seen once.
 
 | Area | What was seen |
 |---|---|
-| Leader | If the only node with memory has a full or hung disk, a restarted leader still advises `floe restore` after 45 s, which would discard that node's writes. |
-| Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. A laptop with no readable charge stays active. |
+| Power-on | After a power-on that reached `running`, a reader of completed writes got no answer in 40 s: 2 of 174 runs of 36616be, both on a loaded machine. It hung in `floe_open_region` or a fault. A dropped node rejoins about 150 ms after `running`. It did not recur on an idle machine. |
+| Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
-| Commands | `floe verify` failed under frequent checkpoints, because its cut expired. `floe run >&-` exits 0. `floe doctor` accepts a read-only /dev/shm. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. |
-| Task files | Diskless persistent NetCDF files and `_pyio` files can miss a cut. Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
-| Clients | By reading: `snapshot.read((3, 10))` of a (3, 100) region returns elements of the first row. The children of a paused task survive `floe cancel`. |
-| Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). |
+| Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |
+| Task files | Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. 2,793 sequences did not reproduce it. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
+| Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). It also lacks the rule that a copy denies no seal ([L60](bugs/L60-power-on-serves-earlier-cut.md)). |
 | View change | A node that reaches the leader but no other node for good stalls a view change, and with it an alarm's freeze. The simulator drew this by accident when two partitions overlapped. |
+
+## Untested
+
+| What | Why |
+|---|---|
+| XFS quotas that are not enforced | The test skips on a kernel without `CONFIG_XFS_QUOTA`. |
+| etcd 3.7, `ibv_reg_mr` and `cudaHostRegister` | They ran only against stand-ins. |
+| The end of a login session | Neither test of [L56](bugs/L56-session-sighup.md) runs systemd. |
+| A cluster that 36616be stopped at 2^26 epochs | The test of [L375](bugs/L375-epoch-exhaustion.md) edits the seals instead. |
+| A refused `malloc` | The test of [K36](bugs/K36-refused-heap-allocation.md) also passes without the second fix. |
+| Closing and undoing files on NFS | They have never run there. |

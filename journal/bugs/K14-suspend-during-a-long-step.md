@@ -12,4 +12,5 @@ State: fixed
   skips its invalidations until it next serves it a read, so the resume needs no message.
 - **Rejected.** A drop, since the job would wait for the lost task after a thaw. Skipping the acknowledgement of any reader whose lease has
   ended, since its next lease could overtake the invalidation; that needs a fence in the cluster record.
+- **Limit.** A suspend that logind does not announce is the death of a task's host ([K7](K7-dead-writer.md)).
 - **Tests.** `SuspendDuringALongStep` and `SuspendedReaderTest` in `sim/laptop_return_test.cc`; `test_a_suspend_during_a_long_step_defeats_no_freeze`.

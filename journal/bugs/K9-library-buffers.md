@@ -37,4 +37,6 @@ marker that is checked first. A wide stream with a character that its locale lac
 **Final fix.** That flush still missed other libraries, and everything beside a busy thread. It is deleted: a cut ends the processes that have files open
 ([closing and undoing files](../closing-and-undoing-files.md)).
 
+**Limit.** A cut that cannot end the process lacks its buffers, and [names the file](../../docs/cuts.md#closing).
+
 **Tests.** tests/bindings/test_file_writers.py and `test_netcdf_is_flushed_beside_a_running_thread`.

@@ -37,7 +37,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
 | [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
 | [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
-| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | partly fixed |
+| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | fixed |
 | [L34](L34-drop-marks-new-job-home.md) | One drop made a second idle node undroppable | fixed |
 | [L35](L35-paused-restore-bars-drop.md) | After `restore --paused`, a job's idle home could not be dropped | fixed |
 | [L36](L36-repaired-damage-bars-drop.md) | Damage that had been repaired still barred a drop | fixed |
@@ -52,7 +52,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
 | [L46](L46-joined-slow-link.md) | The writers never measured their link to a joined holder | fixed |
 | [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | fixed |
-| [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | partly fixed |
+| [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | fixed |
 | [L49](L49-restarted-freeze-deadline.md) | A freeze that restarted forgot the UPS's shorter runtime | fixed |
 | [L50](L50-unreadable-cut-completed.md) | `down` and `verify` exited with 0 for a cut that was known to be unreadable | fixed |
 | [L51](L51-drained-ups-forgotten.md) | A power-on forgot that the UPS was drained | fixed |
@@ -60,11 +60,11 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L53](L53-rollback-undoes-job-commands.md) | An automatic rollback removed an accepted job, or undid `cancel`, `pause` or `resume` | fixed |
 | [L54](L54-run-omits-lines.md) | `floe run` omitted lines and exited with 0 | fixed |
 | [L55](L55-resent-cancel-and-unpin.md) | One cancel killed a later job, and one unpin undid a later pin | fixed |
-| [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | partly fixed |
+| [L56](L56-session-sighup.md) | Rebooting a machine with a `floe up` cluster failed its job | fixed |
 | [L57](L57-duplicate-node-id.md) | A second machine with the id of a running node stalled clients or aborted the leader | partly fixed |
 | [L58](L58-invite-replaces-file.md) | `floe invite --out` replaced any file | fixed |
 | [L59](L59-forgotten-flush-errors.md) | A failed flush or sync was forgotten | fixed |
-| [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | no fix possible |
+| [L60](L60-power-on-serves-earlier-cut.md) | A node that missed a seal, or machines from a backup, served an earlier cut | partly fixed |
 | [L61](L61-leader-dies-in-ensemble-change.md) | The leader's death while it replaced the etcd ensemble failed a freeze | fixed |
 | [L62](L62-record-overflow.md) | Failed jobs overflowed the cluster record | fixed |
 | [L63](L63-oom-killer-prefers-node.md) | The OOM killer chose etcd and the node over a job | fixed |
@@ -87,7 +87,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L80](L80-dropped-host-loses-task-files.md) | A former host was dropped with its tasks' unsynced files | fixed |
 | [L81](L81-resume-on-broken-node.md) | A power-on or a resume moved tasks to a node that could not start them, and the job failed | fixed |
 | [L82](L82-unlistable-mount.md) | Files below an unlistable root, or in memory, were neither synced nor named | fixed |
-| [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | partly fixed |
+| [L83](L83-task-moved-to-bare-mount-point.md) | A task moved to a node without the job's output mount | fixed |
 | [L84](L84-wrapped-python-files.md) | Wrapped Python files were never flushed | fixed |
 | [L85](L85-exiting-task-skips-boundary.md) | A freeze passed over each boundary at which a process was exiting | fixed |
 | [L86](L86-silent-ups-raises-dirty-limit.md) | A server that fell silent in an outage raised the dirty limits | fixed |
@@ -112,23 +112,23 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L122](L122-laptop-cannot-return-pages.md) | An idle node's death kept a laptop from returning its pages | fixed |
 | [L130](L130-snapshots-starve-writes.md) | A loop of snapshots starved a new job's writes | fixed |
 | [L131](L131-stale-pending-truncation.md) | A pending truncation kept later cuts from measuring a file | fixed |
-| [L132](L132-sigterm-during-task-start.md) | A shutdown during the start of a resumed task failed its job | partly fixed |
-| [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | partly fixed |
+| [L132](L132-sigterm-during-task-start.md) | A shutdown during the start of a resumed task failed its job | fixed |
+| [L140](L140-fortran-file-with-several-units.md) | A Fortran file with a second unit was not flushed | fixed |
 | [L141](L141-forked-child-ignores-sigterm.md) | A task could not terminate its forked children during a shutdown | fixed |
 | [L200](L200-blocked-log.md) | A blocked log defeated the freeze | fixed |
 | [L201](L201-burst-of-jobs-blocks-record.md) | Many jobs that ended together blocked every cut | fixed |
 | [L202](L202-exit-marker-in-node-directory.md) | A hung or read-only node directory defeated a shutdown | fixed |
-| [L203](L203-compaction-expires-handover-images.md) | After a writer's detach, each compaction made every node undroppable | partly fixed |
+| [L203](L203-compaction-expires-handover-images.md) | After a writer's detach, each compaction made every node undroppable | fixed |
 | [L204](L204-export-replaces-descriptor-file.md) | An export to `/dev/fd/3` replaced a file that was open for appending | fixed |
 | [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | fixed |
 | [L210](L210-disk-without-inodes.md) | One disk without a free inode defeated every freeze | fixed |
-| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | open |
-| [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | partly fixed |
+| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | fixed |
+| [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | fixed |
 | [L221](L221-damage-is-only-counted.md) | A cut counted its damaged disks, but did not name them | fixed |
 | [L222](L222-stale-relay-mark.md) | A link that had been relayed never served as a relay again | fixed |
 | [L230](L230-unfinished-rebuild.md) | An unfinished rebuild left zeros in an append-only file | fixed |
 | [L231](L231-shutdown-ends-output-filter.md) | A shutdown ended the filter of a task's output | fixed |
-| [L232](L232-shutdown-ends-workers.md) | A shutdown ended a task's child processes | partly fixed |
+| [L232](L232-shutdown-ends-workers.md) | A shutdown ended a task's child processes | fixed |
 | [L233](L233-restore-overlaps-old-process.md) | A restore started a task while its old process still held its files | fixed |
 | [L243](L243-second-stdout-stream.md) | A second stream on a task's output was not flushed | fixed |
 | [L256](L256-thaw-restores-unreadable-cut.md) | A thaw discarded readable memory for an unreadable cut | fixed |
@@ -148,20 +148,28 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L340](L340-netcdf-probe-adds-checksum.md) | The flush after a step changed a NetCDF-4 variable | fixed |
 | [L341](L341-netcdf-definitions-miss-cut.md) | A cut omitted the definitions of a NetCDF-4 file without records | fixed |
 | [L343](L343-fortran-stream-unit-of-stdout.md) | A cut omitted what an unformatted Fortran unit wrote to /dev/stdout | fixed |
-| [L360](L360-restart-forgets-damage.md) | A restart forgot damage found after the last cut, and a thaw discarded the only readable copy | partly fixed |
+| [L360](L360-restart-forgets-damage.md) | A restart forgot damage found after the last cut, and a thaw discarded the only readable copy | fixed |
 | [L361](L361-empty-configuration.md) | A power cut during `floe up --node` left node.toml empty | fixed |
 | [L362](L362-etcd-reads-node-directory.md) | With failed node directories, a shutdown could not restart etcd | fixed |
 | [L364](L364-export-paths.md) | An export replaced the file of a descriptor, or a dangling symbolic link | fixed |
+| [L372](L372-migration-forgets-damage.md) | A migration forgot known damage, so a freeze overstated its redundancy | fixed |
+| [L373](L373-alarm-retry-interrupts-job.md) | An alarm's retry saved a job in mid-step with 200 s left | fixed |
+| [L374](L374-freeze-interrupts-job-with-time-left.md) | A freeze interrupted a job 3 s into a deadline of 30 s | fixed |
+| [L375](L375-epoch-exhaustion.md) | A cluster stopped for good after 2^26 epochs | fixed |
+| [L376](L376-descriptor-limit.md) | A node at its descriptor limit aborted, or counted its disk as failed | partly fixed |
+| [L377](L377-layers-in-memory.md) | Disks on an overlay in RAM counted as durable | fixed |
+| [L378](L378-buffered-records-unreported.md) | A completed freeze lacked buffered records and named no file | fixed |
+| [L379](L379-writer-without-its-disk.md) | The only node with memory could not lead without its disk | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
 | [X4](X4-forged-logind-signal.md) | A laptop's node obeyed `PrepareForSleep` from any local account | fixed |
 | [X257](X257-revocation-on-full-file-system.md) | A node that could not store a revocation ignored it | fixed |
-| [X350](X350-idle-link-connections.md) | Idle connections to the link port delayed a node's peers | partly fixed |
+| [X350](X350-idle-link-connections.md) | Idle connections to the link port delayed a node's peers | fixed |
 | [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
 | [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
 | [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
-| [W4](W4-restore-without-partitioned-majority.md) | Two generations acknowledged writes after a restore without a partitioned majority | no fix possible |
+| [W4](W4-restore-without-partitioned-majority.md) | Two generations acknowledged writes after a restore without a partitioned majority | partly fixed |
 | [W5](W5-cut-off-node-reports-thawed-freeze.md) | A cut-off node said SAFE after a thaw and a lost write | fixed |
 | [W6](W6-second-outage-deadline.md) | The status offered 28 s after an early thaw, but the next outage got 2 s | fixed |
 | [W7](W7-overloaded-ups-protected.md) | `OL OVER`, and `OL LB` with no runtime, gave `PROTECTED` | fixed |
@@ -214,8 +222,17 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W333](W333-status-omits-job.md) | The status omitted a job whose home was changing | fixed |
 | [W348](W348-flush-keeps-library-loaded.md) | The flush after a step kept a plug-in loaded | fixed |
 | [W363](W363-failed-import-takes-effect.md) | `floe import` exited 1 although its region was complete | fixed |
-| [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | partly fixed |
-| [W371](W371-alarm-fails-as-rebooted-nodes-return.md) | An alarm's freeze reports a failure as rebooted nodes return | open |
+| [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | fixed |
+| [W371](W371-alarm-fails-as-rebooted-nodes-return.md) | An alarm's freeze reports a failure as rebooted nodes return | fixed |
+| [W380](W380-reopened-file-repeats-records.md) | A file that each step reopened repeated records after a restore | fixed |
+| [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |
+| [W382](W382-snapshot-part.md) | A part of a snapshot had other elements | fixed |
+| [W383](W383-run-task-ok-before-done.md) | `floe_run_task` returned `FLOE_OK` for a task that was not done | fixed |
+| [W384](W384-late-output-of-child.md) | A child's late output was dropped | fixed |
+| [W385](W385-closed-stdout.md) | Commands with a closed stdout exited with 0 | fixed |
+| [W386](W4-restore-without-partitioned-majority.md) | A firewall that rejects connections gave two generations | fixed |
+| [W387](W387-mtu-black-hole.md) | A port that began to drop large frames left the status `PROTECTED` | fixed |
+| [W388](W388-stress-on-the-air.md) | floe-ocean reversed the gyres for a stress on the air | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -290,12 +307,12 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H111](H111-exports-slow-a-detach.md) | Exports made a detach miss its deadline | fixed |
 | [H121](H121-checkpoints-block-leader-detach.md) | The leader could not detach while checkpoints or exports overlapped | fixed |
 | [H123](H123-down-without-leader.md) | `floe down` failed after SIGTERM had ended most controllers | fixed |
-| [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | partly fixed |
+| [H142](H142-flush-slows-steps.md) | The flush after each step slows some tasks | fixed |
 | [H151](H151-unused-invitation.md) | An unused invitation blocked every power-on of one or two members | fixed |
 | [H206](H206-new-etcd-member-fills-disk.md) | A new etcd member made an alarm omit a nearly full disk | fixed |
-| [H211](H211-raised-network-rate.md) | The dirty limits stay low after SIGHUP has raised `network_rate` | open |
+| [H211](H211-raised-network-rate.md) | The dirty limits stay low after SIGHUP has raised `network_rate` | fixed |
 | [H244](H244-checkpoint-after-last-step.md) | `floe_checkpoint` after a task's last step waited for itself | fixed |
-| [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | partly fixed |
+| [H245](H245-fortran-pipe-input.md) | The flush after a step breaks a Fortran unit that reads a pipe | fixed |
 | [H251](H251-failed-up-clears-absence.md) | A failed `floe up` forgot an earlier `--without` | fixed |
 | [H252](H252-read-only-disks-not-named.md) | The status did not name the read-only disks that blocked a power-on | fixed |
 | [H253](H253-failed-node-directory.md) | A deleted or failed node directory broke the commands of a local cluster | fixed |
@@ -310,7 +327,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H307](H307-one-holder-takes-vacated-slot.md) | One disk received all fragments of a lost node, and the rebuild never ended | fixed |
 | [H309](H309-negative-infinite-duration.md) | A duration of minus infinity in a message was undefined behaviour | fixed |
 | [H314](H314-recoding-detach-prediction.md) | A detach that re-codes its stripes took several times its prediction | fixed |
-| [H315](H315-freeze-without-two-disks-exceeds-prediction.md) | A freeze that loses two disks of a small cluster takes longer than predicted | no fix possible |
+| [H315](H315-freeze-without-two-disks-exceeds-prediction.md) | A freeze that loses two disks of a small cluster takes longer than predicted | fixed |
 | [H334](H334-down-misses-node-without-directory.md) | `floe down` left a node whose directory was deleted | fixed |
 | [H335](H335-revoke-fails-on-read-only-credentials.md) | `floe revoke` exited 1 after its effect if a node's credentials were read-only | fixed |
 | [H336](H336-up-node-needs-local-member.md) | `floe up --node` failed if only an invited machine was active | fixed |
@@ -321,23 +338,33 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H344](H344-hdf5-write-flags.md) | An HDF5 file of the latest format needed `h5clear` after a freeze | fixed |
 | [H345](H345-failed-disk-of-colocated-node.md) | A node's failed disk counted as unsynced files of other nodes of its machine | fixed |
 | [H346](H346-exit-marker-remains.md) | A killed node left its exit marker in /dev/shm | fixed |
-| [H347](H347-shutdown-ends-output-filter.md) | After a shutdown, the file of `model | tee log` lacks lines | open |
+| [H347](H347-shutdown-ends-output-filter.md) | After a shutdown, the file of `model \| tee log` lacks lines | fixed |
 | [H349](H349-compressed-flush-releases-lock.md) | The flush of a compressed Python file released the program's lock on it | fixed |
 | [H370](H370-stream-delays-detach.md) | The page stream of a move makes a detach miss its deadline | fixed |
+| [H389](H389-large-node-blocks.md) | A stop point blocked a node with GiB of writable pages | partly fixed |
+| [H390](H390-job-throttled-after-power-on.md) | A job stayed throttled after a power-on | fixed |
+| [H391](../links.md) | A cluster never formed if a host name had two addresses | fixed |
+| [H392](H392-flush-initializes-hdf5.md) | The flush after a step initialized HDF5 | fixed |
+| [H393](../../CHANGELOG.md#unreleased) | Sectors above 4 KiB failed every freeze | fixed |
+| [H394](../etcd.md) | etcd 3.7 has removed a flag that Floe passed (tested only against a stand-in) | fixed |
+| [H395](../../CHANGELOG.md#unreleased) | The commands printed for a crashed job left all other jobs paused | fixed |
+| [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
+| [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | open |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
-| [K9](K9-library-buffers.md) | A cut omits what a library has buffered | partly fixed |
+| [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | partly fixed |
+| [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file was permanent | fixed |
-| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
+| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
 | [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | partly fixed |
-| [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | open |
-| [K18](K18-changed-module.md) | A job resumed with a changed library or module | partly fixed |
+| [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | fixed |
+| [K18](K18-changed-module.md) | A job resumed with a changed library or module | fixed |
 | [K19](K19-thread-id-locks.md) | A lock that records a thread id could have two owners | fixed |
 | [K20](K20-prediction-after-a-start.md) | `predicted_freeze_seconds` was over 100 s just after a node had started | not seen |
 | [K21](K21-no-flushed-bytes.md) | A freeze that waited for a drop reported `flushed_bytes` 0 | fixed |
-| [K22](K22-repeated-output.md) | A repeated step repeats its output | partly fixed |
+| [K22](K22-repeated-output.md) | A repeated step repeats its output | fixed |
 | [K23](K23-slow-steps-after-restore.md) | A restored job seemed to hang | not seen |
-| [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | partly fixed |
+| [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | fixed |
 | [K26](K26-writers-on-tiny-disks.md) | Writers might never resume on tiny disks | not seen |
 | [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |
@@ -348,7 +375,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K33](K33-empty-writeback-batch.md) | Nodes aborted on an empty stripe | fixed |
 | [K34](K34-invalid-iovec.md) | An invalid `iovec` killed the program | fixed |
 | [K35](K35-inline-madvise.md) | An inline `MADV_REMOVE` destroyed a page | fixed |
-| [K36](K36-refused-heap-allocation.md) | A node aborts if the kernel refuses it memory | partly fixed |
+| [K36](K36-refused-heap-allocation.md) | A node aborts if the kernel refuses it memory | fixed |
 | [K37](K37-very-slow-machines.md) | A cluster of very slow machines makes no progress | open |
 | [K41](K41-broken-link-of-the-leader.md) | A broken link of the leader delayed a freeze by more than 7 s | fixed |
 | [K42](K42-starved-command-returns-late.md) | `floe freeze` returns after its deadline on an overloaded machine | no fix possible |
@@ -359,4 +386,4 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K52](K52-not-charging-while-unplugged.md) | A laptop whose battery said `Not charging` with its charger offline stayed active | fixed |
 | [K53](K53-silent-laptop-blocks-export.md) | A silent laptop with one written page blocked every export | fixed |
 | [K54](K54-unconnected-job-blocks-checkpoints.md) | A job that never used the space blocked all checkpoints | fixed |
-| [K55](K55-plain-write-bars-rollback.md) | After a plain client's write, no job recovers by itself until the next cut | no fix possible |
+| [K55](K55-plain-write-bars-rollback.md) | After a plain client's write, no job recovers by itself until the next cut | partly fixed |

@@ -8,4 +8,6 @@ State: fixed
 
 **Fix.** The node observes every write, and a restore undoes it ([closing and undoing files](../closing-and-undoing-files.md)).
 
+**Limit.** Some files are [named and not undone](../../docs/cuts.md#undoing), and writes through io_uring or AIO are not seen.
+
 **Test.** `test_restore_and_power_cut_after_a_checkpoint` in tests/bindings/test_file_writers.py.
