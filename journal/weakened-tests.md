@@ -12,7 +12,60 @@
 At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
 ([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).
 
-## Changes to existing tests since 66acf68
+## Changes to existing tests since 36616be
+
+The verdicts are model-labelled. A model that had written none of the changes read the difference between 36616be and the merged tree, for each
+test, oracle and model that lost or changed a line. It ran none of them.
+
+These are weaker:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It now happens at the process's exit, and by reading nothing reports it. |
+| `test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps` | Its successor requires a pause that names the file. | The NetCDF records of earlier steps, which such a cut can now lack. The changelog says so. |
+| `test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move` | It requires that only in a cut. | That the file is readable between cuts |
+| `test_repeated_step_is_marked_and_loses_no_line` | It compares sorted lines, where its predecessor compared the text. | The order of the lines across the restore. That they now repeat is intended ([K22](bugs/K22-repeated-output.md)). |
+| `start_job_on_server` in test_task_files.py | Only the first process writes, because the next one's write blocked. | A cut beside a stalled `fsync`, for a program that writes at each start |
+| `ListsAJobThatIsOnItsWayToANewHome` | It pauses the old home, not the new one. | A status while no home can answer for a job in transit ([W333](bugs/W333-status-omits-job.md)) |
+| `TwoIdleNodesDieAfterARepairAndAnotherNodesReboot` | It lost its assertion on the deleted `has_scrubbed_disk`. | Its precondition, that the scrub outlasts the freeze |
+| `NodeThatCreatesAJobDiesAtAnyInstant` | It replaces a test of an idle home's death, but restarts the node at once, and its job has no neighbours. | A permanent death of that node before it has handed the job over |
+| `OnlyHostOfARunningJobIsNotDropped` | It matches the general reason. | That the status names the job |
+
+New checks that were relaxed after they had failed:
+
+| Check | Change | Verdict |
+|---|---|---|
+| The simulator's file of the ring job | It is drawn only if three exits fit in the deadline. | It hides a regression: with a slow exit every requested checkpoint fails. The manual states the limit, but no test is expected to fail for it. |
+| `BoundaryOracle` | It allows one heartbeat period, and half of a UPS's runtime. | Justified by the age of the reports, and by a deadline that no record shows. It cannot check a freeze of under two heartbeat periods. |
+| | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. No run shows that it still fails without the fix of L373 or L374. |
+| The fixture with a hand-over image | It expects its detached node to stay detached. | Justified: the detach had completed, and the check of the data is unchanged. |
+| The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. But it no longer draws a node that reaches only the leader, which [stalls a freeze](leads.md) and has no test. |
+| The simulator's copied nodes | Beside a lost disk, only expendable nodes are copied. | Justified: the other cases wait for `--without`, as documented. |
+| `models/formation.pml` | It exempts a machine from a backup beside unmounted disks or later members. | It applies only to the new fault. The first case is the twin of [L60](bugs/L60-power-on-serves-earlier-cut.md), which only the simulator checks. |
+
+The other changes are stricter, move code, end an expected failure, or follow a change of the right answer:
+
+| Test | Why it is as strict |
+|---|---|
+| `PagesThatWereOnlyWrittenBackSurviveADrop`, `HomeThatAdoptedNewerPagesIsDroppedAtOnce` | The drop is now right, and both read the pages. `WriteAfterAPublicationMarksTheNodeAgain` has the refusal. |
+| Two tests of `SpoolMoveTest` are deleted, and `DropJobTest` kills the host. | A running job has no idle home and no replica. |
+| The two tests of hand-overs in job_service_test.cc | The first compares the size of 1,500 equal lines, and requires a redirection. The second breaks the link at 50 instants. |
+| `LeaderRestartsInAReassignmentDuringAnOutage`, `SlowStepDoesNotThrottleAJob` | They forbid the restore and the writeback that they required. |
+| `PowerOnKeepsTheDamageUntilTheScrubEnds` waits 100 ms more. | It now reads etcd's record, which precedes the leader's. The redundancy is understated meanwhile, and its assertions are unchanged. |
+| `AlarmFreesTheImagesOfACheckpoint` | It waits for the images on each node. Its assertions are unchanged. |
+| `FreezeMeetsItsDeadlineOnASharedDisk` | Its disks report one file system. Partitions of one disk remain open (K8), with no test. |
+| `LateNodeKeepsACutThatTwoOldDisksLack` | Block images replace the lost member files, with which the nodes now wait. Its assertions are unchanged. |
+| The tests of `BoundaryDiscount`, of later xz members, of a compressed file's lock and of the count parameter of `can_lose_disks` are deleted. | So is their code. A process that a cut replaces loses its file locks, which the changelog says. |
+| `test_status_names_an_undeclared_file_after_a_restore` is deleted. | test_file_writers.py requires exact records, and test_file_rollback.py the name in the status. |
+| The tests of orphans | They asserted [W381](bugs/W381-children-of-stopped-task.md), and now require the orphans' end. |
+| The tests of SIGTERM | Those of libfloe's handler signal the session. Those of L132, L232 and H347 signal the group, so the end of a login session has no expected failure. |
+| The seed of W371, and the expected failure of L56 | A scripted test replaces the seed, which was not strict. L56's test compared a constant. |
+| The expected failures of W4, L57 and L60 | W4's has a real partition and is strict. The others also check the status's reason. |
+| The task programs and the campaign accept `FLOE_STOPPED` and `FLOE_OUTCOME_UNKNOWN`. | The checker counts such a write as possibly applied. |
+| The tests of host files and of floe-ocean's inputs | They require the refusal of what they accepted. |
+| `kScriptedProbes` has eleven more entries. | Each is a new probe, which the default seeds need not reach. |
+
+## Changes to existing tests from 66acf68 to 36616be
 
 A developer (a model) who had written none of them read each change that modifies or deletes a line of a test, an oracle, a checker or a model,
 both against 66acf68 and commit by commit. These had loosened something:
