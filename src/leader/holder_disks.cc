@@ -34,7 +34,7 @@ std::optional<wire::PlacementMapT> plan_regrouping(const LeaderContext& context,
     }
     used_bytes_by_node[node] = context.monitor.get_report(node).disk_used_bytes;
   }
-  const wire::PlacementMapT planned = plan_placement(*record.placement, goal);
+  wire::PlacementMapT planned = plan_placement(*record.placement, goal);
   const auto has_room = [&](const wire::PlacementMapT& map) {
     return std::ranges::all_of(
         estimate_migration_bytes(*record.placement, map, used_bytes_by_node), [&](const auto& entry) {

@@ -116,6 +116,7 @@ RecordWriter::Mutation make_closing_mutation(const LeaderContext& context, std::
 
 Future<> rebuild_directory(const AsyncScope& scope, const LeaderContext& context, const StopController& stops,
                            Store& store, std::vector<NodeId> nodes) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the record changes across the suspensions.
   const ClusterRecord record = context.get_record();
   co_await context.broadcaster.sync_record(nodes, kForever);
   wire::SuspendTransfersRequestT suspend;
