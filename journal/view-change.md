@@ -37,6 +37,7 @@ drop's sequence, which needs nothing from the previous attempt. [The control pla
 | An attempt never readmitted a restarted node. | A second drop was waiting for its turn, and had the broadcasts bypass that node. | A node that is being readmitted is not bypassed. |
 | Two deaths failed a freeze after a third node rebooted while joining. | That node became a holder before it had a seal, so its disk counted as lost. | A node becomes a holder once it has answered after the publication of its join. |
 | A freeze on full disks could not store its manifest. | A migration left room for the manifest's bytes, but not for whole pages and batch headers. | It leaves 32 more pages. |
+| A drained writer died during the view change of another leaving node, and could not be dropped. | Only the departing nodes published, and no node can while a view change is open. | Every drained node publishes before it opens. |
 | Nodes that had "died" stalled the view change. | The simulator's repair of an overlapping partition restored some of their links. | A death blocks the lanes, which no partition does. |
 
 The change added 1,140 lines to `src` and deleted 1,046, so it did not make the control plane smaller: the publication of idle writers costs

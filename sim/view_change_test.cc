@@ -93,6 +93,22 @@ TEST_F(DeathDuringReassignment, AlarmFreezesWithoutTheLeavingWriter) {
   EXPECT_EQ(load(kWriter, first_page + 100), 3);
 }
 
+// The laptop has no fragments to evacuate, so it departs first.
+TEST_F(DeathDuringReassignment, AlarmFreezesWithoutADrainedWriterThatDepartsLater) {
+  constexpr NodeId kDrainedNode{6};
+  battery_nodes = {kLeavingNode};
+  options.world.disk.bytes_per_second = 400'000;
+  start_with_unsaved_writes({kDrainedNode});
+  expect_completed(start_cut());
+  store_pages(kLeavingNode, {first_page + 200, 8}, 3);
+  store(kDrainedNode, first_page + 100, 3);
+  cluster_operator->detach({.nodes = {kDrainedNode, kLeavingNode}}).detach();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_reassigning; }));
+  ASSERT_THAT(cluster->get_record().departing_nodes, testing::ElementsAre(kLeavingNode));
+  expect_freeze_without({kDrainedNode});
+  EXPECT_EQ(load(kWriter, first_page + 100), 3);
+}
+
 TEST_F(DeathDuringReassignment, DetachEndsWithoutAnAlarm) {
   start_with_unsaved_writes({kNode3});
   store(kLeavingNode, find_page(kNode3) + 100, 3);

@@ -183,7 +183,7 @@ Future<bool> Rebalancer::move_pages_and_tasks() {
   if (!are_healthy(list_participants(record))) {
     co_return co_await retry_after_reports();
   }
-  co_await views_.change_view(std::move(departing_nodes));
+  co_await views_.change_view(std::move(departing_nodes), departures_.list_nodes(Stage::kDrained));
   co_return true;
 }
 

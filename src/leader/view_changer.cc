@@ -123,9 +123,9 @@ void ViewChanger::expedite_change() {
   }
 }
 
-Future<> ViewChanger::change_view(std::vector<NodeId> departing_nodes) {
+Future<> ViewChanger::change_view(std::vector<NodeId> departing_nodes, std::vector<NodeId> drained_nodes) {
   const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
-  Result<> result = co_await prepare_change(permit, std::move(departing_nodes)).as_result();
+  Result<> result = co_await prepare_change(permit, std::move(departing_nodes), std::move(drained_nodes)).as_result();
   if (result) {
     result = co_await run_drained_attempt(permit).as_result();
   }
@@ -139,7 +139,8 @@ Future<> ViewChanger::change_view(std::vector<NodeId> departing_nodes) {
   co_return result;
 }
 
-Future<> ViewChanger::prepare_change(StopController::Permit permit, std::vector<NodeId> departing_nodes) {
+Future<> ViewChanger::prepare_change(StopController::Permit permit, std::vector<NodeId> departing_nodes,
+                                     std::vector<NodeId> drained_nodes) {
   const uint64_t ready_version = context_.get_record().version;
   nodes_awaiting_stop_point_ = departing_nodes;
   awaited_permit_ = permit;
@@ -156,7 +157,7 @@ Future<> ViewChanger::prepare_change(StopController::Permit permit, std::vector<
   const std::vector<NodeId> writers = list_members(context_.get_record(), [&](const wire::MemberT& member) {
     const wire::NodeReportT& report = context_.monitor.get_report(member.id);
     return is_participant(member) && has_changed_since_base_cut(context_.get_record(), member.id) &&
-           (contains_node(departing_nodes, member.id) || (member.is_battery && report.owned_count == 0));
+           (contains_node(drained_nodes, member.id) || (member.is_battery && report.owned_count == 0));
   });
   if (!writers.empty()) {
     co_await publisher_.publish_manifests(permit, writers);

@@ -43,7 +43,8 @@ class ViewChanger : public AsyncScope {
   Result<> check_drop(std::vector<NodeId> lost_nodes) const;
 
   /// Makes the infrastructure nodes the homes, and detaches the drained `departing_nodes`. A failure changes nothing.
-  Future<> change_view(std::vector<NodeId> departing_nodes);
+  /// The other `drained_nodes` publish their manifests too, since none can while the view change is open.
+  Future<> change_view(std::vector<NodeId> departing_nodes, std::vector<NodeId> drained_nodes);
   /// Whether nothing but another stop point delays the detach of `node`.
   bool is_awaiting_stop_point(NodeId node) const { return contains_node(nodes_awaiting_stop_point_, node); }
   /// Lets the `change_view` that awaits a stop point preempt routine operations.
@@ -61,7 +62,8 @@ class ViewChanger : public AsyncScope {
   Future<T> bypass_selected_nodes(Future<T> future);
 
   /// Does all that needs no stop, and opens the view change.
-  Future<> prepare_change(StopController::Permit permit, std::vector<NodeId> departing_nodes);
+  Future<> prepare_change(StopController::Permit permit, std::vector<NodeId> departing_nodes,
+                          std::vector<NodeId> drained_nodes);
   Future<> run_drained_attempt(StopController::Permit permit);
   Future<> stop_and_recover();
   /// The caller holds the placement lock, and has stopped the nodes.
