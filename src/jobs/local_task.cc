@@ -12,6 +12,9 @@ namespace {
 /// Bounds the exit of a process whose threads never stop writing.
 constexpr uint32_t kMaxTimeoutCount = 6;
 
+/// No exit closes a `gzFile`, so a program that takes FLOE_STOPPED for an error leaves its file unfinished.
+bool is_gzip_file(const std::string& path) { return path.ends_with(".gz"); }
+
 void set_variable(std::vector<std::string>& environment, std::string_view name, const auto& value) {
   const std::string prefix = fmt::format("{}=", name);
   std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
@@ -63,6 +66,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   };
   callbacks.on_exit = [this, &launcher, job_id, &request, &files, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
+    fails_when_stopped_ |= is_trial_ending_ && !status.is_success();
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
     if (stage_ == Stage::kStarting && (std::exchange(is_trial_ending_, false) ||
                                        (status.is_node_exiting && (has_started_ || request.is_restartable) &&
@@ -131,6 +135,7 @@ OpenFiles LocalTask::list_open_files() const {
   if (files.paths.empty() && is_stepping() && has_open_dataset()) {
     files.paths.push_back(working_directory_ + "/");
   }
+  files.is_restart_destructive |= fails_when_stopped_ && std::ranges::any_of(files.paths, is_gzip_file);
   files.may_have_buffers |= !files.paths.empty() && !files.are_all_recreated && is_stepping() &&
                             (has_open_dataset() || segment_->get_slot(index_).has_cpp_stream);
   return files;
@@ -167,9 +172,10 @@ void LocalTask::retire_process(bool must_kill) {
 
 void LocalTask::report_exit(ExitStatus status) {
   report_file_events();
-  for (const std::string& path :
-       status.signal != 0 || status.has_killed_filter ? closing_files_.paths : std::vector<std::string>()) {
-    reports_.push_event(index_, wire::TaskEventKind::kFileUnflushed, path);
+  for (const std::string& path : closing_files_.paths) {
+    if (status.signal != 0 || status.has_killed_filter || (!status.is_success() && is_gzip_file(path))) {
+      reports_.push_event(index_, wire::TaskEventKind::kFileUnflushed, path);
+    }
   }
   // The next process of a stopped task starts its helpers again, but nothing replaces the data in a filter.
   if (stage_ == Stage::kRetired ? status.has_killed_filter && status.has_killed_writer

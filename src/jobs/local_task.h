@@ -110,6 +110,7 @@ class LocalTask {
   bool has_checked_start_ = false;
   /// The process was told to stop before its first step, and another starts once it has exited.
   bool is_trial_ending_ = false;
+  bool fails_when_stopped_ = false;
   uint32_t timeout_count_ = 0;
   bool has_reported_dataset_ = false;
   /// Where a NetCDF dataset that has no descriptor is assumed to be.

@@ -7,6 +7,7 @@ import pytest
 from harness import get_program, wait_until
 
 APPEND_RECORD = "with open('log', 'a') as log: print(task.step_index, file=log)"
+PUBLISH_READ_ONLY_FILE = "os.system(f'echo {task.step_index} > new; chmod 444 new; mv -f new latest')"
 OPEN_GZIP_FILE = "import gzip; log = gzip.open('log', 'at')"
 
 
@@ -136,6 +137,24 @@ def test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log(cluster, 
     assert job["untruncated_files"] == ([str(jobs.directory / "log")] if earlier_names else [])
 
 
+def test_mapped_file_with_no_descriptor_is_rolled_back(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "counter").write_bytes(bytes(8))
+    setup = """
+        import ctypes, mmap
+        libc, descriptor = ctypes.CDLL(None), os.open("counter", os.O_RDWR)
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_int64)
+        counter = libc.mmap(None, 8, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step="counter[0] += 1")
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")
+    cluster.run("restore")
+    step_count = finish_job(cluster, jobs)["step_index"] + 1
+    assert int.from_bytes((jobs.directory / "counter").read_bytes(), "little") == step_count
+
+
 def test_cut_of_a_finished_job_gets_its_records_back(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
@@ -183,12 +202,12 @@ def test_script_that_runs_again_appends_once_and_logs_in_its_working_directory(c
 @pytest.mark.parametrize("options", [[], ["--allow-setuid"]], ids=["default", "setuid"])
 def test_unprivileged_node_observes_files_unless_setuid_is_allowed(cluster, jobs, options):
     floe = [get_program("floe"), "--cluster", cluster.directory, "up", "--nodes=1", "--checkpoint-interval=off"]
-    prefix = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-all"]
+    prefix = ["setpriv", "--bounding-set=-sys_admin,-dac_override", "--inh-caps=-all"]
     if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
         prefix = []
     subprocess.run([*prefix, *floe], check=True)
     setup = "print(*(line for line in open('/proc/self/status') if line.startswith('NoNewPrivs')))"
-    jobs.start_job("job", "--tasks=1", *options, setup=setup, step=APPEND_RECORD)
+    jobs.start_job("job", "--tasks=1", *options, setup=setup, step=f"{APPEND_RECORD}\n{PUBLISH_READ_ONLY_FILE}")
     cluster.run("checkpoint")
     jobs.wait_for_progress("job")
     cluster.run("restore")

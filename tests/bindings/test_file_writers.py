@@ -144,6 +144,28 @@ def test_checkpoints_erase_no_file_that_a_program_recreates(installation, cluste
     writers.finish_and_check()
 
 
+def test_records_that_a_unit_of_a_later_step_erases_are_copied(installation, cluster, tmp_path, compiled_programs):
+    cluster.create(4, checkpoint_interval="off")
+    ways = {"fort.10": ('exec "$FORTRAN" implicit -', read_text)}
+    writers = Writers(installation, cluster, tmp_path, compiled_programs, ways)
+    for _ in range(2):
+        cluster.run("checkpoint")
+        writers.wait_for_steps(3)
+    (tmp_path / "done").touch()
+    job = cluster.run_json("wait", "fort.10")
+    assert job["untruncated_files"] == [str(tmp_path / "fort.10")]
+    records = read_text(tmp_path / "fort.10.floe-1") + read_text(tmp_path / "fort.10")
+    assert records[1:] == list(range(1, job["step_index"] + 1))  # The unit has overwritten the first.
+
+
+def test_checkpoint_keeps_a_process_that_would_not_close_its_gzip_file(installation, cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off")
+    program = installation.compile_program(DIRECTORY / "unclosed_gzip_writer.c", "-l:libz.so.1")
+    writers = Writers(installation, cluster, tmp_path, [], {"log.gz": (f'exec {program} "$0"', read_gzip_file)})
+    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(tmp_path / "log.gz")]
+    writers.finish_and_check()
+
+
 def test_freeze_and_power_cut(cluster, writers):
     assert cluster.run_json("freeze", "--alarm")["unsynced_files"] == []
     jobs = writers.list_jobs()

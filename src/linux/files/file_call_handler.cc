@@ -76,32 +76,35 @@ bool is_same_file(const std::string& path, const struct statx& expected) {
 
 std::string get_own_link(const FileDescriptor& file) { return fmt::format("/proc/thread-self/fd/{}", file.get()); }
 
-bool has_fortran_runtime(const fs::path& process_directory) {
+bool is_python_process(pid_t thread_id) {
+  std::error_code error;
+  return fs::read_symlink(fmt::format("/proc/{}/exe", thread_id), error).filename().native().starts_with("python");
+}
+
+/// libgfortran assumes that a new descriptor is at offset 0, and truncates the file to the position that it has
+/// counted. It may be linked statically. Unlike C and C++ streams it sets O_CLOEXEC, but so does Python.
+bool may_be_fortran_open(const FileCall& call) {
+  return (call.flags & (O_CLOEXEC | O_APPEND)) == O_CLOEXEC && !is_python_process(call.thread_id);
+}
+
+}  // namespace
+
+bool has_mapping(const fs::path& process_directory, std::string_view text) {
   std::ifstream mappings(process_directory / "maps");
   for (std::string line; std::getline(mappings, line);) {
-    if (line.find("/libgfortran") != std::string::npos) {
+    if (line.find(text) != std::string::npos) {
       return true;
     }
   }
   return false;
 }
 
-/// libgfortran assumes that a new descriptor is at offset 0, and truncates the file to the position that it has
-/// counted. It may be linked statically. Unlike C and C++ streams it sets O_CLOEXEC, but so does Python.
-bool may_be_fortran_open(const FileCall& call) {
-  std::error_code error;
-  const fs::path program = fs::read_symlink(fmt::format("/proc/{}/exe", call.thread_id), error);
-  return (call.flags & (O_CLOEXEC | O_APPEND)) == O_CLOEXEC && !program.filename().native().starts_with("python");
-}
-
-}  // namespace
-
 bool may_buffer_records(const fs::path& path, const fs::path& link) {
   constexpr auto kCompressedSuffixes = std::to_array<std::string_view>({".gz", ".bz2", ".xz", ".zst", ".zip"});
   const int flags = read_descriptor_state(link).flags;
   return std::ranges::count(kCompressedSuffixes, path.extension().native()) > 0 ||
          ((flags & O_APPEND) == 0 &&
-          ((flags & O_ACCMODE) == O_RDWR || has_fortran_runtime(link.parent_path().parent_path())));
+          ((flags & O_ACCMODE) == O_RDWR || has_mapping(link.parent_path().parent_path(), "/libgfortran")));
 }
 
 void TaskFileState::add_event(FileEventKind kind, std::string path) {
@@ -241,6 +244,8 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
     }
   } else if ((call.flags & O_TRUNC) != 0) {
     handle_step_truncation(*file);
+  } else if (file->mode == 0 && may_be_fortran_open(call)) {
+    note_step_file(file->path);
   }
   if (was_continuable(file->path)) {
     reopened_paths_.insert(file->path);
@@ -270,6 +275,11 @@ FileDescriptor FileCallHandler::handle_initial_open(const FileCall& call, const 
     const std::scoped_lock lock(state_.mutex);
     state_.untested_paths.insert(file.path);
   }
+  if (file.path.ends_with(".gz") && !is_python_process(call.thread_id) &&
+      has_mapping(fmt::format("/proc/{}", call.thread_id), "/libz.so")) {
+    const std::scoped_lock lock(state_.mutex);
+    state_.zlib_paths.insert(file.path);
+  }
   initial.is_truncated |= is_truncating || initial.is_replaced;
   if (!is_truncating || !has_earlier_records(file)) {
     return {};
@@ -292,11 +302,15 @@ void FileCallHandler::handle_step_truncation(const File& file) {
     keep_earlier_records(file);
     mark_recreated(file.path);
   }
+  note_step_file(file.path);
+}
+
+void FileCallHandler::note_step_file(const std::string& path) {
   const std::scoped_lock lock(state_.mutex);
   if (state_.step_truncated_paths.size() >= kMaxRememberedPathCount) {
     state_.step_truncated_paths.clear();
   }
-  state_.step_truncated_paths.insert(file.path);
+  state_.step_truncated_paths.insert(path);
 }
 
 bool FileCallHandler::was_continuable(const std::string& path) const {
@@ -346,6 +360,12 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
         (call.size == 0 || initial_files_[file.path].is_rewound)) {
       mark_recreated(file.path);
     }
+    // A Fortran unit that a step opens at its default position truncates the file after its first record.
+    if (state_.has_started && call.size < file.size / 2 && has_earlier_records(file) &&
+        !initial_files_.contains(file.path) && rewound_paths_.insert(file.path).second) {
+      keep_earlier_records(file);
+      mark_recreated(file.path);
+    }
     if (call.size != file.size) {
       update_initial_file(file, call.size, call.size < file.size);
       log_change(file, {call.size, UINT64_MAX, call.size - std::min(call.size, file.size)});
@@ -369,6 +389,10 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
   const uint64_t end_offset = offset + size;
   update_initial_file(file, offset, false);
   const bool is_mapping = call.kind == Kind::kMap;
+  if (is_mapping) {
+    const std::scoped_lock lock(state_.mutex);
+    state_.mapper_by_path[file.path] = call.thread_id;
+  }
   log_change(file, {.offset = offset,
                     .end_offset = end_offset,
                     .growth = is_mapping ? 0 : end_offset - std::min(end_offset, file.size),

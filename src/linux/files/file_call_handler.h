@@ -31,8 +31,13 @@ struct TaskFileState {
   std::set<std::string> recreated_paths;
   /// Those that it created at its start in a way that may or may not erase an existing file.
   std::set<std::string> untested_paths;
-  /// Those that a step has truncated, and that no FileEvent has reported as continuable yet.
+  /// Those that a step has truncated or created as a Fortran unit, and that no FileEvent has reported as continuable
+  /// yet.
   std::set<std::string> step_truncated_paths;
+  /// The files that a thread has mapped for writing, with that thread.
+  std::map<std::string, pid_t> mapper_by_path;
+  /// Those that the start has opened through zlib, which no exit closes.
+  std::set<std::string> zlib_paths;
   /// The paths of recently changed files, by inode number. /proc omits the mount point after a lazy unmount.
   std::map<uint64_t, std::string> path_by_inode;
   /// The threads that have opened a path such as /dev/stdout for writing.
@@ -47,6 +52,9 @@ bool is_job_file(std::string_view path);
 /// Whether the descriptor `link`, as /proc/ID/fd/NUMBER, of the file at `path` seems to belong to a compressor, to
 /// libgfortran or to a library that rewrites its file. libfloe flushes none of those after a step.
 bool may_buffer_records(const std::filesystem::path& path, const std::filesystem::path& link);
+
+/// Whether a line of /proc/ID/maps in `process_directory` contains `text`.
+bool has_mapping(const std::filesystem::path& process_directory, std::string_view text);
 
 /// The result of a call that the kernel must not run. By default the kernel runs it.
 struct CallResult {
@@ -105,6 +113,7 @@ class FileCallHandler {
   bool was_continuable(const std::string& path) const;
   /// Names the file, whose records the call would erase, and copies it to PATH.floe-N.
   void keep_earlier_records(const File& file);
+  void note_step_file(const std::string& path);
   void handle_step_truncation(const File& file);
   void mark_recreated(const std::string& path);
   void handle_write(const FileCall& call, const File& file);
@@ -132,6 +141,8 @@ class FileCallHandler {
   std::map<std::string, InitialFile> initial_files_;
   /// Those of `was_continuable` that this process has opened for writing.
   std::set<std::string> reopened_paths_;
+  /// Those of them that a step has shortened to less than half.
+  std::set<std::string> rewound_paths_;
   std::set<FileEventKind> reported_conditions_;
 };
 

@@ -178,12 +178,21 @@ OpenFiles FileObserver::list_open_files() const {
         state_->events.push_back({FileEventKind::kContinuable, path});
         state_->has_events = true;
       }
+      files.has_untested_file |= !is_resumed_ && state_->zlib_paths.contains(path);
       const bool is_recreated = state_->recreated_paths.contains(path);
       files.is_restart_destructive |= is_recreated;
       files.has_untested_file |= !is_recreated && state_->untested_paths.contains(path);
       files.are_all_recreated = is_recreated && (files.are_all_recreated || files.paths.size() == 1);
       files.may_have_buffers |= !is_recreated && may_buffer_records(path, link);
     }
+  }
+  // A mapping outlasts its descriptor, and may outlast its thread.
+  std::erase_if(state_->mapper_by_path, [this](const auto& entry) {
+    return !has_mapping(fmt::format("/proc/{}", entry.second), entry.first) &&
+           !has_mapping(fmt::format("/proc/{}", process_id_), entry.first);
+  });
+  for (const auto& [path, thread_id] : state_->mapper_by_path) {
+    files.paths.push_back(path);
   }
   std::erase_if(state_->output_opener_ids, [](pid_t thread_id) { return !has_second_output_stream(thread_id); });
   if (!state_->output_opener_ids.empty()) {

@@ -33,9 +33,10 @@ class FileObserver {
   OpenFiles list_open_files() const;
 
  private:
-  explicit FileObserver(TaskCommand command) : command_(std::move(command)) {}
+  explicit FileObserver(TaskCommand command) : command_(std::move(command)), is_resumed_(command_.files.is_resumed) {}
 
   TaskCommand command_;
+  const bool is_resumed_;
   const std::shared_ptr<TaskFileState> state_ = std::make_shared<TaskFileState>();
   /// The process sends its listener from the first to the second.
   FileDescriptor child_socket_;

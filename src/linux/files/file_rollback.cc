@@ -217,18 +217,24 @@ class FileRestorer {
     }
     FLOE_RETURN_IF_ERROR(
         log_change({origin_.size, present_size_, origin_.size - std::min(origin_.size, present_size_)}));
+    const bool must_set_mode = !file || ::access(path_.c_str(), W_OK) != 0;
     if (file) {
-      FLOE_RETURN_IF_ERROR(separate_from_links(file));
+      FLOE_RETURN_IF_ERROR(separate_from_links(file, must_set_mode));
+    }
+    if (file && must_set_mode) {
+      ::chmod(path_.c_str(), S_IRUSR | S_IWUSR);
     }
     std::error_code ignored;
     fs::create_directories(fs::path(path_).parent_path(), ignored);
-    const bool is_recreated = !file;
     file = open_file(O_RDWR | O_CREAT);
-    if (is_recreated) {
+    if (!file) {
+      return make_system_error("cannot roll back {}", path_);
+    }
+    if (must_set_mode) {
       ::fchmod(file.get(), origin_.mode & ACCESSPERMS);
     }
     FLOE_RETURN_IF_ERROR(log_change({.identity = read_file_identity(file.get())}));
-    return write_original_file(changed_offsets);
+    return write_original_file(changed_offsets, file);
   }
 
  private:
@@ -271,11 +277,12 @@ class FileRestorer {
                            std::min(block->second.saved.size, get_block_size(offset)));
   }
 
-  /// Replaces `file` with a copy if it has taken the place of the original one and has other names, which keep it.
-  Result<> separate_from_links(const FileDescriptor& file) const {
+  /// Replaces `file` with a copy if it has taken the place of the original one and is read-only or has other names,
+  /// which keep it.
+  Result<> separate_from_links(const FileDescriptor& file, bool is_read_only) const {
     const std::vector<uint64_t>& identities = history_.front().file.identities;
     struct stat status {};
-    if ((::fstat(file.get(), &status) == 0 && status.st_nlink <= 1) ||
+    if ((::fstat(file.get(), &status) == 0 && status.st_nlink <= 1 && !is_read_only) ||
         (!identities.empty() && identities.front() == read_file_identity(file.get()))) {
       return Ok{};
     }
@@ -287,12 +294,11 @@ class FileRestorer {
     return error ? make_error(ErrorCode::kSystem, "cannot copy {}: {}", path_, error.message()) : Result<>(Ok{});
   }
 
-  Result<> write_original_file(const std::vector<uint64_t>& changed_offsets) {
-    const FileDescriptor file = open_file(O_RDWR | O_CREAT);
-    if (file) {
-      FLOE_RETURN_IF_ERROR(check_size_unchanged());
-    }
-    bool is_written = file && ::ftruncate(file.get(), static_cast<off_t>(std::min(origin_.size, present_size_))) == 0;
+  Result<> write_original_file(const std::vector<uint64_t>& changed_offsets, const FileDescriptor& file) {
+    struct stat status {};
+    present_size_ = ::fstat(file.get(), &status) == 0 ? status.st_size : present_size_;
+    FLOE_RETURN_IF_ERROR(check_size_unchanged());
+    bool is_written = ::ftruncate(file.get(), static_cast<off_t>(std::min(origin_.size, present_size_))) == 0;
     for (auto offset = changed_offsets.begin(); is_written && offset != changed_offsets.end(); ++offset) {
       const Result<std::string> bytes = read_original_block(file, *offset);
       FLOE_RETURN_IF_ERROR(bytes);
@@ -340,10 +346,9 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
   for (FileRestorer* restorer : order) {
     // Any file that was created or overwritten may hold the only copy of a removed one.
-    if (is_removed_file_lost && (restorer->was_absent() || restorer->has_saved_blocks())) {
-      unrestored_paths.push_back(restorer->get_path());
-    } else if (const Result<> result = restorer->restore_file(log, rollback.must_log_changes);
-               result.has_error(ErrorCode::kConflict)) {
+    const bool must_keep = is_removed_file_lost && (restorer->was_absent() || restorer->has_saved_blocks());
+    const Result<> result = must_keep ? Result<>(Ok{}) : restorer->restore_file(log, rollback.must_log_changes);
+    if (must_keep || result.has_error(ErrorCode::kConflict)) {
       unrestored_paths.push_back(restorer->get_path());
     } else {
       FLOE_RETURN_IF_ERROR(result);

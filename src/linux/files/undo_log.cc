@@ -300,7 +300,7 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const std::string&
     origin.tail_checksum = compute_undo_checksum(tail ? *tail : "");
   }
   const bool is_machine_local = status.st_dev != log_device_ && !is_on_file_server(path);
-  const FileState state{
+  FileState state{
       .original_size = origin.size, .record_offset = log_size_, .identity = file ? read_file_identity(file.get()) : 0};
   FLOE_RETURN_IF_ERROR(append_record(kOrigin, path, is_machine_local ? 1 : 0, get_bytes(origin)));
   FLOE_RETURN_IF_ERROR(append_record(kIdentity, path, state.identity));

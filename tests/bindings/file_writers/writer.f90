@@ -37,6 +37,8 @@ program writer
   call get_command_argument(2, path)
   if (way == 'direct') then
     open (newunit=unit, file=path, access='direct', form='formatted', recl=301)
+  else if (way == 'implicit') then
+    unit = 10
   else if (way == 'replace') then
     open (newunit=unit, file=path, status='replace')
   else if (way == 'rewound' .or. way == 'header') then
