@@ -167,6 +167,10 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     return;
   }
 
+  // This node has no open request for an idle page. As its own reader, it would later invalidate the only copy.
+  if (request.requester == messenger_.get_self()) {
+    return;
+  }
   pages_.write_protect(run);
   bool was_reader = false;
   for (const PageIndex page : run.get_pages()) {
