@@ -1,4 +1,6 @@
 // Nodes without unsaved writes fail at each instant of a view change.
+#include <gtest/gtest-spi.h>
+
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
@@ -107,6 +109,21 @@ TEST_F(DeathDuringReassignment, AlarmFreezesWithoutADrainedWriterThatDepartsLate
   ASSERT_THAT(cluster->get_record().departing_nodes, testing::ElementsAre(kLeavingNode));
   expect_freeze_without({kDrainedNode});
   EXPECT_EQ(load(kWriter, first_page + 100), 3);
+}
+
+// An expected failure: the leader drops only nodes that it cannot reach itself.
+TEST_F(DeathDuringReassignment, AlarmFreezesWithoutANodeThatReachesOnlyTheLeader) {
+  constexpr NodeId kIsolatedNode{5};
+  options.node.deadline = 30s;
+  start_with_unsaved_writes({kNode3, kIsolatedNode});
+  get_fabric().isolate(kIsolatedNode);
+  get_fabric().unblock(kNode0, kIsolatedNode);
+  get_fabric().unblock(kIsolatedNode, kNode0);
+  cluster->cut_power(kNode3);
+
+  const wire::CutReplyT reply = wait_for(raise_alarm());
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason, "reply.outcome");
 }
 
 TEST_F(DeathDuringReassignment, DetachEndsWithoutAnAlarm) {
