@@ -60,6 +60,7 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
                                   .has_neighbors = program_.neighbors.has_value(),
                                   .neighbors = program_.neighbors.value_or(std::vector<uint32_t>()),
                                   .has_cut_callback = program_.cut_callback != nullptr};
+  FLOE_RETURN_IF_ERROR(flush_c_streams());  // The node recognizes a repeated header only before the first step.
   for (flush_standard_streams();; request.is_rejoining = true) {
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);

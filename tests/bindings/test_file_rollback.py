@@ -137,6 +137,17 @@ def test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log(cluster, 
     assert job["untruncated_files"] == ([str(jobs.directory / "log")] if earlier_names else [])
 
 
+def test_continued_file_has_its_header_once(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    setup = "log = open('log', 'w'); print(-2, file=log, flush=True); print(-1, file=log)"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    for command in ["checkpoint", "checkpoint", "restore"]:
+        jobs.wait_for_progress("job")
+        cluster.run(command)
+    job = finish_job(cluster, jobs)
+    assert list_records(jobs) == list(range(-2, job["step_index"] + 1)) and job["untruncated_files"] == []
+
+
 def test_mapped_file_with_no_descriptor_is_rolled_back(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     (jobs.directory / "counter").write_bytes(bytes(8))

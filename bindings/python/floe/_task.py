@@ -98,6 +98,7 @@ class StepRunner:
     def __init__(self, step: Callable[[Task], Step]) -> None:
         self._step = step
         self._file_buffers = FileBuffers()
+        self._file_buffers.flush_files()  # The node recognizes a repeated header only before the first step.
         self.result: Optional[Step] = None
         self.exception: Optional[BaseException] = None
 

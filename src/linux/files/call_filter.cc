@@ -267,10 +267,18 @@ FileDescriptor receive_listener(int socket) {
   return FileDescriptor(listener);
 }
 
+std::string read_written_bytes(const FileCall& call) {
+  std::string bytes(call.size, '\0');
+  const iovec local{bytes.data(), bytes.size()};
+  const iovec remote{reinterpret_cast<void*>(call.address), bytes.size()};
+  return ::process_vm_readv(call.thread_id, &local, 1, &remote, 1, 0) == std::ssize(bytes) ? bytes : "";
+}
+
 FileCall decode_file_call(const seccomp_notif& notification) {
   ArgumentReader reader(notification);
   FileCall call = decode_arguments(notification.data.nr, reader);
   call.thread_id = static_cast<pid_t>(notification.pid);
+  call.address = notification.data.nr == SYS_write ? notification.data.args[1] : 0;
   return reader.is_valid() ? call : FileCall();
 }
 

@@ -41,6 +41,8 @@ struct FileCall {
   int source_descriptor = -1;
   /// Absent if it uses that descriptor's position.
   std::optional<uint64_t> source_offset;
+  /// Of the bytes of a plain `write`, or else 0.
+  uintptr_t address = 0;
 };
 
 class CallFilter {
@@ -59,6 +61,9 @@ class CallFilter {
 
 /// Returns the listener that is queued on `socket`, or an empty descriptor.
 FileDescriptor receive_listener(int socket);
+
+/// Returns the bytes at `call.address`, or an empty string.
+std::string read_written_bytes(const FileCall& call);
 
 /// Reads the arguments of `notification` from its caller's memory. The kind is kOther if they are invalid.
 FileCall decode_file_call(const seccomp_notif& notification);

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 using Kind = FileCall::Kind;
 
 constexpr size_t kMaxRememberedPathCount = 1024;
+constexpr uint64_t kMaxHeaderSize = 1 << 20;
 
 struct DescriptorState {
   uint64_t position = 0;
@@ -188,6 +189,9 @@ CallResult FileCallHandler::handle_call(const FileCall& call) {
     const std::optional<File> file =
         call.descriptor < 0 ? find_file(call.path, call.kind != Kind::kRemove)
                             : find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
+    if (file && call.kind == Kind::kWrite && match_repeated_lines(call, *file)) {
+      return {.byte_count = call.size};
+    }
     if (file && (S_ISREG(file->mode) || (file->mode == 0 && call.kind == Kind::kRemove))) {
       handle_write(call, *file);
     }
@@ -330,6 +334,27 @@ void FileCallHandler::keep_earlier_records(const File& file) {
   if (error) {
     spdlog::warn("cannot copy {}, which a new process erases: {}", file.path, error.message());
   }
+}
+
+bool FileCallHandler::match_repeated_lines(const FileCall& call, const File& file) {
+  const auto found = initial_files_.find(file.path);
+  if (state_.has_started || call.size == 0 || found == initial_files_.end()) {
+    return false;
+  }
+  InitialFile& initial = found->second;
+  const uint64_t offset = std::exchange(initial.repeated_size, initial.continued_size);
+  if (call.size > std::min(initial.continued_size - offset, kMaxHeaderSize)) {
+    return false;
+  }
+  const std::string bytes = read_written_bytes(call);
+  const FileDescriptor source(::open(file.path.c_str(), O_RDONLY | O_CLOEXEC));
+  const Result<std::string> present_bytes = read_file_range(source.get(), offset, call.size);
+  // A compressor's header must precede each of its members.
+  if (!bytes.ends_with('\n') || bytes.find('\0') != bytes.npos || !present_bytes || *present_bytes != bytes) {
+    return false;
+  }
+  initial.repeated_size = offset + call.size;
+  return true;
 }
 
 void FileCallHandler::mark_recreated(const std::string& path) {

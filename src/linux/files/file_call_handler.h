@@ -60,6 +60,8 @@ bool has_mapping(const std::filesystem::path& process_directory, std::string_vie
 struct CallResult {
   FileDescriptor descriptor;
   int error_number = 0;
+  /// The result of a write whose bytes the file already has.
+  uint64_t byte_count = 0;
 };
 
 /// Logs how to undo each call of one task's processes, and reports the code that they load. For one thread. Its calls
@@ -88,6 +90,8 @@ class FileCallHandler {
     bool is_truncated = false;
     /// The bytes that earlier processes of the task had written, if the open has kept them despite O_TRUNC.
     uint64_t continued_size = 0;
+    /// How many of those the start has written again. It is `continued_size` once a write has differed.
+    uint64_t repeated_size = 0;
     bool is_reported = false;
     /// The records of an earlier process are no longer at this path.
     bool has_lost_records = false;
@@ -115,6 +119,8 @@ class FileCallHandler {
   void keep_earlier_records(const File& file);
   void note_step_file(const std::string& path);
   void handle_step_truncation(const File& file);
+  /// Whether the write `call` of the start has the next lines of a continued file, such as its header.
+  bool match_repeated_lines(const FileCall& call, const File& file);
   void mark_recreated(const std::string& path);
   void handle_write(const FileCall& call, const File& file);
   void handle_rename(const FileCall& call);

@@ -55,6 +55,8 @@ void answer_call(int listener, const seccomp_notif& notification, const FileCall
   seccomp_notif_resp response{.id = notification.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
   if (result.error_number != 0) {
     response = {.id = notification.id, .error = -result.error_number};
+  } else if (result.byte_count > 0) {
+    response = {.id = notification.id, .val = static_cast<int64_t>(result.byte_count)};
   } else if (result.descriptor) {
     const seccomp_notif_addfd request{.id = notification.id,
                                       .flags = SECCOMP_ADDFD_FLAG_SEND,
