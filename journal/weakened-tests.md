@@ -36,10 +36,11 @@ New checks that were relaxed after they had failed:
 | Check | Change | Verdict |
 |---|---|---|
 | The simulator's file of the ring job | It is drawn only if three exits fit in the deadline. | It hides a regression: with a slow exit every requested checkpoint fails. The manual states the limit, but no test is expected to fail for it. |
+| | The simulator accepts a job that a cut has paused with an unclosed file, and resumes it. A file that is only named must now have every record. | Stricter for named files. But it does not check that the freeze had no time for the exit, so a needless pause passes. |
 | `BoundaryOracle` | It allows one heartbeat period, and half of a UPS's runtime. | Justified by the age of the reports, and by a deadline that no record shows. It cannot check a freeze of under two heartbeat periods. |
 | | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. No run shows that it still fails without the fix of L373 or L374. |
 | The fixture with a hand-over image | It expects its detached node to stay detached. | Justified: the detach had completed, and the check of the data is unchanged. |
-| The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. But it no longer draws a node that reaches only the leader, which [stalls a freeze](leads.md) and has no test. |
+| The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. But it no longer draws a node that reaches only the leader, which [stalls a freeze](leads.md). That is a scripted expected failure. |
 | The simulator's copied nodes | Beside a lost disk, only expendable nodes are copied. | Justified: the other cases wait for `--without`, as documented. |
 | `models/formation.pml` | It exempts a machine from a backup beside unmounted disks or later members. | It applies only to the new fault. The first case is the twin of [L60](bugs/L60-power-on-serves-earlier-cut.md), which only the simulator checks. |
 
@@ -52,6 +53,9 @@ The other changes are stricter, move code, end an expected failure, or follow a 
 | The two tests of hand-overs in job_service_test.cc | The first compares the size of 1,500 equal lines, and requires a redirection. The second breaks the link at 50 instants. |
 | `LeaderRestartsInAReassignmentDuringAnOutage`, `SlowStepDoesNotThrottleAJob` | They forbid the restore and the writeback that they required. |
 | `PowerOnKeepsTheDamageUntilTheScrubEnds` waits 100 ms more. | It now reads etcd's record, which precedes the leader's. The redundancy is understated meanwhile, and its assertions are unchanged. |
+| `test_cut_syncs_open_files_and_those_that_children_have_closed` writes only in the first process. | The next one dirtied the files after the cut. Its assertions are unchanged. |
+| `test_only_the_last_process_of_a_task_is_done` counts the starts. | It still requires that only the last process is done. It no longer bounds the number of starts. |
+| `view-change-alarm` waits for a reply after a retried freeze. | It requires `completed`, where it accepted a commit. It kills a former host only if the record calls it droppable, so only scripted tests check that it becomes so. |
 | `AlarmFreesTheImagesOfACheckpoint` | It waits for the images on each node. Its assertions are unchanged. |
 | `FreezeMeetsItsDeadlineOnASharedDisk` | Its disks report one file system. Partitions of one disk remain open (K8), with no test. |
 | `LateNodeKeepsACutThatTwoOldDisksLack` | Block images replace the lost member files, with which the nodes now wait. Its assertions are unchanged. |
@@ -63,7 +67,7 @@ The other changes are stricter, move code, end an expected failure, or follow a 
 | The expected failures of W4, L57 and L60 | W4's has a real partition and is strict. The others also check the status's reason. |
 | The task programs and the campaign accept `FLOE_STOPPED` and `FLOE_OUTCOME_UNKNOWN`. | The checker counts such a write as possibly applied. |
 | The tests of host files and of floe-ocean's inputs | They require the refusal of what they accepted. |
-| `kScriptedProbes` has eleven more entries. | Each is a new probe, which the default seeds need not reach. |
+| `kScriptedProbes` has more entries. | Each is a new probe, which the default seeds need not reach. |
 
 ## Changes to existing tests from 66acf68 to 36616be
 
