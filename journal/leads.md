@@ -2,7 +2,8 @@
 
 ## Reproduced
 
-Testers and developers (all models) reproduced each of these, or found it in the code. Only the last has a test.
+Testers and developers (all models) reproduced each of these, or found it in the code. The split log and the lingering thread are expected failures in
+`tests/bindings/test_replaced_processes.py`, and the last row names its own.
 
 | Area | What happens | Cause |
 |---|---|---|

@@ -24,7 +24,7 @@ These are weaker:
 | `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It now happens at the process's exit, and by reading nothing reports it. |
 | `test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps` | Its successor requires a pause that names the file. | The NetCDF records of earlier steps, which such a cut can now lack. The changelog says so. |
 | `test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move` | It requires that only in a cut. | That the file is readable between cuts |
-| `test_repeated_step_is_marked_and_loses_no_line` | It compares sorted lines, where its predecessor compared the text. | The order of the lines across the restore. That they now repeat is intended ([K22](bugs/K22-repeated-output.md)). |
+| `test_repeated_step_is_marked_and_loses_no_line` | Through a filter it compares sorted lines. | The order of the lines across the restore. That they now repeat is intended ([K22](bugs/K22-repeated-output.md)). |
 | `start_job_on_server` in test_task_files.py | Only the first process writes, because the next one's write blocked. | A cut beside a stalled `fsync`, for a program that writes at each start |
 | `ListsAJobThatIsOnItsWayToANewHome` | It pauses the old home, not the new one. | A status while no home can answer for a job in transit ([W333](bugs/W333-status-omits-job.md)) |
 | `TwoIdleNodesDieAfterARepairAndAnotherNodesReboot` | It lost its assertion on the deleted `has_scrubbed_disk`. | Its precondition, that the scrub outlasts the freeze |

@@ -215,7 +215,9 @@ def test_repeated_step_is_marked_and_loses_no_line(cluster, jobs, node_count, se
             wait_for_file("job.done")
     """
     jobs.start_job("job", "--tasks=2", "--restartable", setup=setup, step=step)
-    assert sorted(repeat_step(cluster, jobs).split()) == sorted("0123455" * 2)
+    lines = repeat_step(cluster, jobs).split()
+    # A filter passes its task's lines on after the barrier, so their order is not defined.
+    assert (sorted(lines) if setup else lines) == sorted("0123455" * 2)
 
 
 def test_repeated_step_keeps_the_lines_of_work_that_it_skips(cluster, jobs):
