@@ -21,10 +21,11 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 |---|---|
 | Power-on | After a power-on that reached `running`, a reader of completed writes got no answer in 40 s: 2 of 174 runs of 36616be, both on a loaded machine. It hung in `floe_open_region` or a fault. A dropped node rejoins about 150 ms after `running`. It [did not recur](large-nodes.md) in 70 loaded runs, which excludes little. |
 | Detach | The prediction of `DetachPredictionTest/6` was 2.05 times the time on one build, so that test flips with small shifts of timing. |
+| Moves | A detach of a job's only host often starts the moved task's process twice on its new host, perhaps because the job's home moves meanwhile. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |
-| Task files | By reading: a write that fails as a Fortran or C++ process exits for a cut is not reported, since those libraries ignore the error and the node sees no call's result. Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. 2,793 sequences did not reproduce it. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
+| Task files | Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. 2,793 sequences did not reproduce it. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
 | Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). It also lacks the rule that a copy denies no seal ([L60](bugs/L60-power-on-serves-earlier-cut.md)). |
 
 ## Untested

@@ -21,7 +21,7 @@ These are weaker:
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It now happens at the process's exit, and by reading nothing reports it. |
+| `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It now happens at the process's exit, so the cut names the file, and the job does not fail (`test_cut_reports_a_fortran_file_that_could_not_be_written`). |
 | `test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps` | Its successor requires a pause that names the file. | The NetCDF records of earlier steps, which such a cut can now lack. The changelog says so. |
 | `test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move` | It requires that only in a cut. | That the file is readable between cuts |
 | `test_repeated_step_is_marked_and_loses_no_line` | Through a filter it compares sorted lines. | The order of the lines across the restore. That they now repeat is intended ([K22](bugs/K22-repeated-output.md)). |

@@ -25,3 +25,6 @@ tasks, so its failure still prevents a detach.
 
 **Follow-up.** Cuts stopped naming a failed sync once its node restarted, as at any power cut. Each cut inherits the failed paths
 of the one before it, until an operator restores a cut. The test is `test_failed_sync_stays_named_after_its_node_restarts`.
+
+**Recurrence.** Once the exit closed the files, a Fortran unit's failed write was ignored again, and a freeze named nothing. libfloe now kills a stopped
+process at such a write, so the cut names its files. Test: `test_cut_reports_a_fortran_file_that_could_not_be_written`.

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "client/asynchronous_io.h"
+#include "client/closing_writes.h"
 #include "client/futex_waiters.h"
 #include "client/import_table.h"
 #include "client/inline_call_trap.h"
@@ -246,6 +247,7 @@ long run_system_call(const SystemCall& call) {
   do {
     result = is_intercepting ? dispatch_call(call) : enter_kernel(call);
   } while (result == -EINTR && is_uninterruptible_file_call(call));
+  check_closing_write(call, result);
   errno = saved_errno;
   return result;
 }

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "client/client.h"
+#include "client/closing_writes.h"
 #include "client/task_runner.h"
 #include "client/termination_filter.h"
 #include "wire/task_protocol.h"
@@ -146,6 +147,9 @@ floe_status floe_run_task(floe_client* client, floe_step_function step, void* us
     }
     return floe::Ok{};
   });
+  if (is_stopped) {
+    floe::begin_closing_files();
+  }
   return is_stopped ? FLOE_STOPPED : status;
 }
 

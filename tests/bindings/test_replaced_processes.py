@@ -1,10 +1,8 @@
-"""The open bugs of a cut that replaces a task's process in order to close its files."""
+"""A cut that replaces a task's process in order to close its files."""
 
 from pathlib import Path
 
 import pytest
-
-from harness import wait_until
 
 
 def expect_failure(reason):
@@ -39,18 +37,12 @@ def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jo
     assert cluster.run_json("checkpoint", exit_code=None)["result"] == "completed"
 
 
-@expect_failure("L59: nothing reports a write that fails while a Fortran process exits")
 def test_cut_reports_a_fortran_file_that_could_not_be_written(installation, cluster, tmp_path):
     # With a backtrace, libgfortran handles SIGXFSZ.
     program = installation.compile_program(Path(__file__).parent / "file_buffers" / "history.f90", "-fno-backtrace")
     command = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh", program, tmp_path / "log"]
     cluster.create(1)
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--background", "--", *command)
-
-    def has_stepped_or_failed():
-        job = cluster.get_job("job")
-        return job["step_index"] >= 5 or job["state"] == "failed"
-
-    wait_until(has_stepped_or_failed, "the job reaches step 5 or fails")
-    unsynced_files = cluster.run_json("freeze")["unsynced_files"]
-    assert unsynced_files != [] or cluster.get_job("job")["state"] != "running"
+    cluster.wait_for_step("job", 5)
+    assert cluster.run_json("freeze")["unsynced_files"] == [str(tmp_path / "log")]
+    assert "a write failed" in cluster.run("logs", "job").stderr
