@@ -68,6 +68,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.retired_process_killed",
     "power.detach_overdue",
     "sim.alarm_retried",
+    "sim.former_host_died",
     "sim.view_change_alarm_survived",
     "store.busy_set_skipped",
     "store.damaged_batch_header",
