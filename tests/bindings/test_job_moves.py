@@ -143,10 +143,15 @@ def test_detach_waits_for_the_step_while_the_job_home_reboots(cluster, jobs):
 def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
     cluster.create(6, deadline="12s", node_timeout="3s", checkpoint_interval="off")
     step = """
-        if task.step_index == 1 and node == 'node5': return floe.Step.DONE
+        if task.step_index == 1 and node == 'node5':
+            wait_for_file('finish')
+            return floe.Step.DONE
         if task.step_index == 1: wait_for_file('continue')
     """
     jobs.start_job("c", "--tasks=2", "--on=0,5", step=step)  # Its home is node 0.
+    # The count comes from heartbeats, so it can still be the 0 from before the task's start.
+    wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 1, "the status shows the task on node 5")
+    jobs.create_files("finish")
     wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 0, "the task on node 5 ends", timeout=10)
     cluster.kill_nodes(5)
     jobs.create_files("continue")
