@@ -87,6 +87,23 @@ TEST_F(JobOutageTest, HostOfAFinishedTaskDiesBeforeTheNextCut) {
   EXPECT_EQ(get_job().state, wire::JobState::kRunning);
 }
 
+TEST_F(JobOutageTest, HomeDiesAsSoonAsItReportsNoTask) {
+  NodeId finishing_node = NodeId::kNone;
+  step = [&](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return machine.id == finishing_node ? Future<wire::StepResult>(wire::StepResult::kDone)
+                                        : sleep_through_step(machine, 50ms);
+  };
+  start_with_unsaved_writes({kNode1, kNode3});
+  run_job({kNode1, kNode3});
+  run_for(1s);
+  finishing_node = get_job_home();
+  const JobService& jobs = cluster->find_participant(finishing_node)->get_jobs();
+  ASSERT_TRUE(wait_until([&] { return jobs.get_task_count() == 0; }));
+  run_for(1ms);
+  expect_freeze_without({finishing_node});
+  EXPECT_EQ(get_job().state, wire::JobState::kRunning);
+}
+
 TEST_F(JobOutageTest, LaptopDiesAfterTheJobThatOnlyItRanHasStopped) {
   battery_nodes = {kNode3};
   for (const wire::JobState state : {wire::JobState::kDone, wire::JobState::kPaused}) {

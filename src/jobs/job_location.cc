@@ -12,7 +12,8 @@ namespace {
 
 /// The tasks that exit within this time cause one change of the job's location, and none if the job ends.
 constexpr Duration kExitCoalescingDelay = 100ms;
-/// After this many failed hand-overs, a job without hosts starts at its present home.
+/// After this many failed hand-overs, a job without hosts starts at its present home, and that home releases
+/// finished hosts.
 constexpr uint32_t kMaxAwaitedHandOverCount = 2;
 
 }  // namespace
@@ -134,6 +135,10 @@ void Job::schedule_finished_host_check() {
   if (!finished_host_timer_.is_pending() && !hosts_.empty()) {
     finished_host_timer_.start(kExitCoalescingDelay, [this] {
       update_home_candidates();
+      // The next home releases them. A commit by this one would defeat the hand-over's compare-and-swap.
+      if (!home_candidates_.empty() && failed_hand_over_count_ < kMaxAwaitedHandOverCount) {
+        return schedule_finished_host_check();
+      }
       release_finished_hosts().detach();
     });
   }

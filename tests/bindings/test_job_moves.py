@@ -148,7 +148,7 @@ def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
             return floe.Step.DONE
         if task.step_index == 1: wait_for_file('continue')
     """
-    jobs.start_job("c", "--tasks=2", "--on=0,5", step=step)  # Its home is node 0.
+    jobs.start_job("c", "--tasks=2", "--on=0,5", step=step)  # Either node may be its home.
     # The count comes from heartbeats, so it can still be the 0 from before the task's start.
     wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 1, "the status shows the task on node 5")
     jobs.create_files("finish")
