@@ -181,7 +181,11 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
     groups_.erase(job_id);
   }
   if (is_removal && !has_failed) {
-    co_await cluster_.protect_task_files();
+    // The job needs this node until the reply, so the node must not yet report that it has no task.
+    ++syncing_group_count_;
+    const Result<> result = co_await cluster_.protect_task_files().as_result();
+    --syncing_group_count_;
+    co_return result;
   }
   co_return Ok{};
 }

@@ -21,7 +21,7 @@ class TaskHost : public AsyncScope {
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
 
   uint32_t get_task_count() const;
-  bool has_groups() const { return !groups_.empty(); }
+  bool has_groups() const { return !groups_.empty() || syncing_group_count_ > 0; }
   uint32_t get_job_task_count(uint64_t job_id) const {
     return groups_.contains(job_id) ? groups_.at(job_id)->get_task_count() : 0;
   }
@@ -50,6 +50,8 @@ class TaskHost : public AsyncScope {
   bool is_launch_allowed_ = false;
   /// By job id.
   absl::btree_map<uint64_t, std::unique_ptr<TaskGroup>> groups_;
+  /// The removed groups whose files are still being synced.
+  uint32_t syncing_group_count_ = 0;
 };
 
 }  // namespace floe
