@@ -11,6 +11,10 @@ Testers and developers (all models) reproduced each of these, or found it in the
 | Undoing, metadata | A file that is renamed back loses its owner and time. `ln -f` leaves its temporary name. A step that creates a directory or a link fails with EEXIST after a rollback. | A renamed file is restored as a copy, and directories and links are not undone. |
 | Replaced processes | The first checkpoint splits a log if each process truncates it in its first step, rotates it, or a wrapper moves it. An implicit Fortran unit loses its first record. A Zarr dataset that each start recreates is erased, and is not named. At 36616be only a move or a restore did so. | Floe learns what a start does only from a later process. |
 | Slow processes | With a start of 5 s, an open log and a checkpoint every 3 s, a task made 102 steps in 30 s, against 484 at 36616be. With a thread that outlives `floe_run_task`, a cut took 10 s instead of 0.08 s, and named a complete log. | Each cut replaces the process, whatever that costs. |
+| Ensemble | Five nodes reboot at once, three of five controllers among them. The leader forms an ensemble on one node, which dies with two others as the ensemble regrows 7.5 s later. No leader is elected, and the alarm's freeze fails. `tests/test_failing_seed.py` is the expected failure. | Not analysed. |
+| Alarm | With `view-change-alarm` among the default events, seed 428 cuts a job in mid-step 0.5 s earlier than `BoundaryOracle` allows. So that event is no default yet, and `scripts/test` runs it by itself. | An alarm of 3 s joins a laptop's pending checkpoint. |
+| Homes | By reading: a job that runs only on laptops has its home on one, whose unannounced suspend fails a freeze even if it owns no page. At 36616be it could be dropped. | A home is one of the job's hosts. |
+| Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
 | View change | A node that reaches the leader but no other node for good stalls a view change, and with it an alarm's freeze. `AlarmFreezesWithoutANodeThatReachesOnlyTheLeader` is the expected failure. | The simulator drew this by accident when two partitions overlapped. The cause was not analysed. |
 
 ## Not diagnosed
@@ -21,7 +25,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 |---|---|
 | Power-on | After a power-on that reached `running`, a reader of completed writes got no answer in 40 s: 2 of 174 runs of 36616be, both on a loaded machine. It hung in `floe_open_region` or a fault. A dropped node rejoins about 150 ms after `running`. It [did not recur](large-nodes.md) in 70 loaded runs, which excludes little. |
 | Detach | The prediction of `DetachPredictionTest/6` was 2.05 times the time on one build, so that test flips with small shifts of timing. |
-| Moves | A detach of a job's only host often starts the moved task's process twice on its new host, perhaps because the job's home moves meanwhile. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |

@@ -37,7 +37,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
 | [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
 | [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
-| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | fixed |
+| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | partly fixed |
 | [L34](L34-drop-marks-new-job-home.md) | One drop made a second idle node undroppable | fixed |
 | [L35](L35-paused-restore-bars-drop.md) | After `restore --paused`, a job's idle home could not be dropped | fixed |
 | [L36](L36-repaired-damage-bars-drop.md) | Damage that had been repaired still barred a drop | fixed |
@@ -354,7 +354,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | partly fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file was permanent | fixed |
-| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | fixed |
+| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
 | [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | partly fixed |
 | [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | fixed |
