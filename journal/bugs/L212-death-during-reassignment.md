@@ -10,3 +10,6 @@ State: fixed
 - **Fix:** [One restartable view change](../view-change.md). An earlier patch, which was never merged, instead let a drop interrupt the reassignment
   and then resumed it. It passed 2,000 seeds, but added 200 lines and three fields to two procedures that had to know each other's states.
 - **Tests:** `sim/view_change_test.cc` and `tests/test_view_change.py`.
+
+**What remains.** A job may record a joining node as a host during its view change. That node then cannot be dropped, although no step has run on it
+([leads](../leads.md#reproduced)).

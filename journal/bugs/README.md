@@ -122,7 +122,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L204](L204-export-replaces-descriptor-file.md) | An export to `/dev/fd/3` replaced a file that was open for appending | fixed |
 | [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | fixed |
 | [L210](L210-disk-without-inodes.md) | One disk without a free inode defeated every freeze | fixed |
-| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | fixed |
+| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | partly fixed |
 | [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | fixed |
 | [L221](L221-damage-is-only-counted.md) | A cut counted its damaged disks, but did not name them | fixed |
 | [L222](L222-stale-relay-mark.md) | A link that had been relayed never served as a relay again | fixed |
