@@ -15,3 +15,24 @@ A precompiled header saves the parsing, but each file still instantiates and opt
 Merging saves both. Its price is that names in anonymous namespaces collide: six did. Development builds are not merged
 and would not notice a new collision, so the configuration compiles a source by itself if it repeats a name, and
 `scripts/test-install` builds the merged form in CI.
+
+## Batches for every build
+
+The development build compiled the tests and the product one file at a time, and `.ci/run` took 46 minutes.
+
+| Option | Result |
+|---|---|
+| Keep the search for repeated names, and apply it to the tests | Rejected. It ran only at configuration time, and read C++ with regular expressions. |
+| One translation unit for each target | Rejected. The simulator's tests alone would keep one core busy for longer than the whole build. |
+| Consecutive batches, as CMake forms them | Rejected. A new file shifts every later batch, which defeats ccache. |
+| A precompiled header | Not tried again: a batch parses each header once already. |
+| **Batches of about 12, selected by a hash of the file's name, in every build** | Chosen. 20 names collided, and were renamed. |
+
+The unmerged build of everything at `-O3` took 110 minutes of CPU and 4 minutes on 32 cores. The merged one at `-O1`, which suits development, took 24 minutes
+of CPU. Each is one run, and they differ in the optimization level too.
+
+Merging has one hazard. A name in an anonymous namespace can hide one of an enclosing namespace from the later sources of its batch. Both such
+cases here were compile errors, and every build has the same batches, so the tests run what is shipped.
+
+clang-tidy reads the batches too. Two of its checks read only a translation unit's main file, so they run on the single files that have a
+using-declaration or a namespace alias.
