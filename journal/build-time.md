@@ -28,8 +28,8 @@ The development build compiled the tests and the product one file at a time, and
 | A precompiled header | Not tried again: a batch parses each header once already. |
 | **Batches of about 12, selected by a hash of the file's name, in every build** | Chosen. 20 names collided, and were renamed. |
 
-The unmerged build of everything at `-O3` took 110 minutes of CPU and 4 minutes on 32 cores. The merged one at `-O1`, which suits development, took 24 minutes
-of CPU. Each is one run, and they differ in the optimization level too.
+`rm -rf build; CCACHE_DISABLE=1 scripts/build` ran three times each, alternately, on an idle machine with 32 cores. 36616be took 228 to 267 s and 110 to 129 minutes of CPU.
+86def8f, which has more code, took 109 to 126 s and 39 to 45 minutes. The ratios of the medians are 0.48 and 0.35.
 
 Merging has one hazard. A name in an anonymous namespace can hide one of an enclosing namespace from the later sources of its batch. Both such
 cases here were compile errors, and every build has the same batches, so the tests run what is shipped.

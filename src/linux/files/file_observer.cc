@@ -133,7 +133,8 @@ void FileObserver::start_observing(pid_t process_id, const MappingLease& lease, 
   process_id_ = process_id;
   child_socket_.reset();
   const FileDescriptor socket = std::move(node_socket_);
-  if (char byte = 0; ::recv(socket.get(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) != 1) {
+  // After vfork, the child has sent its listener or closed its socket. ThreadSanitizer uses fork, and then this waits.
+  if (char byte = 0; TEMP_FAILURE_RETRY(::recv(socket.get(), &byte, 1, MSG_PEEK)) != 1) {
     state_->add_event(FileEventKind::kOpened);
     state_->add_event(FileEventKind::kUnlogged);
     return;

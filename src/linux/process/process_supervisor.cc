@@ -68,10 +68,13 @@ std::optional<uint64_t> ProcessSupervisor::read_marker(pid_t process_id) const {
 Future<> ProcessSupervisor::watch_process(std::shared_ptr<ChildProcess> process,
                                           std::shared_ptr<ProcessFamily> family) {
   const pid_t process_id = process->get_process_id();
-  family->add_member(process);
-  family_by_process_[process_id] = family;
+  // The process owns this coroutine's frame while it waits, so the frame must own neither it nor its family.
+  Future<ExitStatus> exit = process->wait_for_exit();
+  family->add_member(std::move(process));
+  family_by_process_[process_id] = std::move(family);
   watchdog_.add_process(process_id);
-  co_await process->wait_for_exit();
+  co_await std::move(exit);
+  family = family_by_process_.at(process_id);
   watchdog_.remove_process(process_id);
   family->remove_member(process_id);
   adopt_orphans(family);
