@@ -146,9 +146,10 @@ void FileObserver::start_observing(pid_t process_id, const MappingLease& lease, 
   create_thread([isolation, socket = socket.get(), mapping = map_lease(lease), state = state_,
                  command = std::move(command_), undo_directory = std::move(undo_directory)] {
     const bool is_isolated = static_cast<bool>(isolate_thread(kFileObserverThreadName, socket));
+    // Before the node closes its `socket`, since ThreadSanitizer assumes one descriptor table for all threads.
+    const FileDescriptor listener = is_isolated ? receive_listener(socket) : FileDescriptor();
     isolation->set_value();
     if (is_isolated && mapping) {
-      const FileDescriptor listener = receive_listener(socket);
       FileCallHandler handler(command, undo_directory, *state);
       serve_calls(listener.get(), *mapping, handler);
     }
