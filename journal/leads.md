@@ -27,6 +27,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 |---|---|
 | Power-on | After a power-on that reached `running`, a reader of completed writes got no answer in 40 s: 2 of 174 runs of 36616be, both on a loaded machine. It hung in `floe_open_region` or a fault. A dropped node rejoins about 150 ms after `running`. It [did not recur](large-nodes.md) in 70 loaded runs, which excludes little. |
 | Detach | The prediction of `DetachPredictionTest/6` was 2.05 times the time on one build, so that test flips with small shifts of timing. |
+| Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |

@@ -79,6 +79,21 @@ TEST_F(CheckpointHolds, StepsLongerThanTheDeadlineAreAwaitedAndNamed) {
   EXPECT_LT(longest_holds[0], 2s);
 }
 
+// The checkpoint that a job's start requests may overtake a periodic one that has already held the jobs.
+TEST_F(CheckpointHolds, EndlessStepIsNamedIfItsJobStartsAsACheckpointBecomesDue) {
+  options.node.deadline = 240s;
+  options.node.checkpoint_interval = 10s;
+  step = [](auto& /*process*/, auto& /*task*/, SimulatedMachine& machine) { return sleep_through_step(machine, 1h); };
+  for (Duration lead_time = 0ms; lead_time < 10ms; lead_time += 2ms) {
+    start_cluster();
+    ASSERT_TRUE(wait_for_next_cut(20s));
+    run_for(10s - lead_time);
+    run_job({kNode1});
+    run_for(25s);
+    EXPECT_NE(get_overdue_reason().find("job job has not ended its step"), std::string::npos) << to_seconds(lead_time);
+  }
+}
+
 TEST_F(CheckpointHolds, NoJobIsHeldWhileANodeIsSilent) {
   start_jobs({100ms});
   cluster->pause(kNode4);

@@ -135,7 +135,7 @@ def test_only_cold_pages_are_written_back(cluster: LocalCluster) -> None:
     hot_writers = Writers(cluster, {1: page_count}, rate=page_count)
     run_workload(cluster, 2, "dirty", region="cold", size=page_count * PAGE_SIZE, count=page_count)
     wait_until(lambda: cluster.get_status()["nodes"][2]["dirty_bytes"] == 0, "the cold pages are clean")
-    assert sum(get_segment_sizes(cluster).values()) < 2 * page_count * PAGE_SIZE
+    assert sum(get_segment_sizes(cluster).values()) < 2 * page_count * PAGE_SIZE, cluster.get_status()
     assert cluster.run_json("freeze")["flushed_bytes"] == page_count * PAGE_SIZE
     counts = hot_writers.kill()
     cluster.cut_power()

@@ -23,7 +23,6 @@ constexpr Duration kMinOverdueTime = 5s;
 constexpr Duration kEarlyCheckpointDelay = 1s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
-/// Each round of a compaction outdates the image again.
 
 Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes) {
   for (const NodeId node : list_lost_nodes(context)) {
@@ -123,7 +122,9 @@ Future<> CutScheduler::run() {
     const bool has_plain_write = is_after_base_cut(context_.get_record(), context_.get_record().plain_write_epoch);
     co_await wait_for_boundaries();
     if (due_checkpoint_) {
-      const wire::CutReplyT reply = co_await checkpoint(context_.clock.now() + context_.options.deadline);
+      // Any cut that completes from now on satisfies it, also one that has already begun.
+      const wire::CutReplyT reply =
+          co_await checkpoint(last_completed_start_time_, context_.clock.now() + context_.options.deadline);
       if (reply.outcome == wire::CutOutcome::kCompleted) {
         due_checkpoint_.reset();
       } else if (due_checkpoint_) {
@@ -198,8 +199,8 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
   const Duration timeout =
       request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context_.options.deadline;
   const TimePoint deadline = context_.clock.now() + timeout;
-  Future<wire::CutReplyT> pending =
-      request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm) : checkpoint(deadline);
+  Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm)
+                                                                           : checkpoint(context_.clock.now(), deadline);
   const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
   if (reply.has_error(ErrorCode::kTimeout) && request.kind == wire::CutKind::kCheckpoint && !is_committing()) {
     co_return wire::CutReplyT{
@@ -231,8 +232,7 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
   co_return std::move(reply);
 }
 
-Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
-  const TimePoint request_time = context_.clock.now();
+Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint min_start_time, TimePoint deadline) {
   const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
   co_await image_mutex_.lock();  // The jobs keep running until an earlier image is written.
   while (true) {
@@ -240,7 +240,7 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint deadline) {
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
       co_return co_await report_committed_freeze();
     }
-    if (last_completed_start_time_ > request_time) {
+    if (last_completed_start_time_ > min_start_time) {
       co_return last_completed_;
     }
     if (context_.clock.now() >= deadline) {

@@ -75,7 +75,8 @@ class CutScheduler : public AsyncScope {
   void defer_plain_write_checkpoint(TimePoint start_time);
   /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
   Future<> wait_for_boundaries();
-  Future<wire::CutReplyT> checkpoint(TimePoint deadline);
+  /// Saves a cut, unless one that began after `min_start_time` completes first.
+  Future<wire::CutReplyT> checkpoint(TimePoint min_start_time, TimePoint deadline);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
   Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
   Future<> resume_inherited_alarm();
