@@ -19,7 +19,8 @@ Killing at once would lose the data in a filter. A sleeping filter cannot be tol
 be incomplete. It stays `done`, since its state is complete. A task that only stopped reports just a killed filter: its next process starts its helpers again.
 
 **Not covered.** The end of a login session signals every process, whatever its group. libfloe's handler still protects the processes that have loaded it.
-A service unit signals only the node.
+A service unit signals only the node. Floe cannot protect a program from a signal that is sent to it directly, so it reports the result: a child's death fails its step,
+and a filter's death prints a notice. A transient unit for `floe up` would belong to the user's service manager, which stops at the last logout, where a session's processes by default run on.
 
 **A stopped task in Fortran.** A required `is_done` would break the build of every program, and a `stop` inside `floe_run_task` would skip the `nf90_close`
 that follows it. So a caller that passes neither `is_done` nor `status` continues. Its standard output, which may have an unfinished result, then goes to stderr

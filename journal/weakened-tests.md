@@ -68,6 +68,7 @@ The other changes are stricter, move code, end an expected failure, or follow a 
 | The task programs and the campaign accept `FLOE_STOPPED` and `FLOE_OUTCOME_UNKNOWN`. | The checker counts such a write as possibly applied. |
 | The tests of host files and of floe-ocean's inputs | They require the refusal of what they accepted. |
 | libstopping_log stops a node in the call that logs. | It stopped the node once the log's writer thread had the line, which under load was after the commit that the line announces. The assertions of `test_power_cut_in_each_phase_of_a_freeze_restores_one_whole_cut` are unchanged. |
+| `test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task` | It also requires the notice that a filter has ended. |
 | `kScriptedProbes` has more entries. | Each is a new probe, which the default seeds need not reach. |
 
 ## Changes to existing tests from 66acf68 to 36616be

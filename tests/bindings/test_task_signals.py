@@ -45,6 +45,10 @@ def test_node_that_is_killed_during_its_exit_leaves_no_exit_marker(cluster, jobs
     wait_until(lambda: not marker.exists(), "the exit marker is removed", timeout=20)
 
 
+FILTER_NOTICE = (
+    "floe: the shutdown has ended a filter of this task's output, so that filter's files lack the following lines"
+)
+
 # Task 0 stays in step 5 until its node has got SIGTERM.
 MODEL = textwrap.dedent("""
     import os, sys, time
@@ -82,7 +86,8 @@ def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, c
     wait_until(lambda: marker.exists() and len(list_lines()) == 10, "the output of steps 0 to 4 arrives")
     cluster.signal_machines(signal.SIGTERM, 3)
     cluster.run("wait", "job")
-    assert list_lines() == sorted(line for index in range(21) for line in (f"{index} output", f"error {index}"))
+    expected_lines = [line for index in range(21) for line in (f"{index} output", f"error {index}")]
+    assert list_lines() == sorted(expected_lines + [FILTER_NOTICE] * ("cat" in script))
 
 
 def test_sigterm_to_a_node_group_keeps_the_file_of_an_output_filter_whole(installation, cluster, tmp_path):
