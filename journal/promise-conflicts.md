@@ -26,7 +26,7 @@ In each case two promises could not both hold. Floe keeps the one that protects 
 | `predicted_freeze_seconds` is an upper estimate. | Not if disks are lost after it was made. `predicted_degraded_freeze_seconds` covers two. | A prediction that is near the time of every other freeze ([H315](bugs/H315-freeze-without-two-disks-exceeds-prediction.md)) |
 | Reads are served during a freeze. | From its stop point until it completes, a read of a page that the node lacks waits for the flush. A frozen cluster serves all reads. | The deadline: readers made a flush take 70 s of 20 s, and no priority holds in a switch's queue ([L42](bugs/L42-readers-starve-the-flush.md)) |
 | The cut before the last is kept while there is space. | It also expires if no holder set otherwise has room for the migration that restores its rack tolerance. | The last cut, which the loss of that rack would destroy with all others ([H306](bugs/H306-shrinking-set-fills-disks.md)) |
-| A cut keeps the newest 4 MiB of each job's output. | Not beyond a tenth of the deadline and 1/16 of a home's disk. The cut's result names those jobs. | The freeze: 128 jobs of a home are 512 MiB that no credit can refuse, since the output already exists ([L41](bugs/L41-job-output-defeats-freeze.md)) |
+| A cut keeps the newest 4 MiB of each job's output. | Not beyond a tenth of the deadline and 1/16 of a home's disk, and half of its unused credit. The cut's result names those jobs. | The freeze: 128 jobs of a home are 512 MiB that no credit can refuse, since the output already exists ([L41](bugs/L41-job-output-defeats-freeze.md)) |
 | Foreground `floe run` streams all output. | By reading: not a spool over 4 MiB whose home is dropped during a freeze. It then exits with 1 and gives `lost_output_bytes`. | The deadline: blocked tasks reach no boundary, and copying up to 128 MiB a job would precede the cut |
 | A checkpoint leaves a task's process running. | Not if it has a file open for writing. | The records that its libraries have buffered ([L378](bugs/L378-buffered-records-unreported.md)) |
 | A cut inside a `--restartable` step resumes the job. | It pauses the job if a library may still have held records of earlier steps. | Those records, which no step writes again ([K9](bugs/K9-library-buffers.md)) |

@@ -186,7 +186,6 @@ def test_output_of_many_jobs_does_not_defeat_the_freeze(cluster, options):
     assert cluster.run("logs", "job0").stdout.endswith("579999\n580000\n")
 
 
-@pytest.mark.xfail(reason="L41: a cut on small disks omits the oldest output of a job", strict=True)
 def test_cut_on_small_disks_holds_all_kept_output(cluster):
     cluster.create(3, disk_size="48MiB", checkpoint_interval="off")
     output_size = len(cluster.run("run", "--name=job", "--tasks=1", "--", "seq", 400_000).stdout)

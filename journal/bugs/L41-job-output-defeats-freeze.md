@@ -19,7 +19,8 @@ would still fill small disks.
 bypassed the limit. A full file system leaves a limit of 4 MiB, and unfinished lines count. The tests are
 `test_freeze_saves_the_output_of_a_nearly_full_home` and `OutputLogTest.UnterminatedLinesCountTowardsTheLimitOfACut`.
 
-**Open.** Output beyond the limit is still missing after a restore. The cut's result names those jobs in `truncated_output_jobs`.
-Saving all of it is what defeated the freeze. A remedy must write output back under credit, as pages are, which is a new cut format, and was not tried.
-Compressing the output would only move the limit, and a higher limit would put pages at risk for the sake of logs.
-`test_cut_on_small_disks_holds_all_kept_output` is expected to fail.
+**Second fix.** Output beyond that limit was omitted although the disks were idle and empty. A cut now also gives it half of the node's unused dirty credit, which is
+time and space that the freeze has for certain. The other half is for the writers that resume during a checkpoint. The test is `test_cut_on_small_disks_holds_all_kept_output`.
+
+**What remains.** If pages and output together approach what a freeze can save, the oldest output is omitted, and the cut's result names those jobs in `truncated_output_jobs`.
+The output already exists, so no credit can refuse it, and saving all of it is what defeated the freeze. Writing it back ahead of a cut would save time but no space.

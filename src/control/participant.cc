@@ -188,6 +188,13 @@ void Participant::update_output_limit(Duration deadline) {
                std::max(min_space_limit, get_share(storage_.get_size_bytes()))));
 }
 
+// Credit is time and space that a cut has for certain. Writers keep half of it, since they resume during a checkpoint.
+uint64_t Participant::get_max_output_bytes() {
+  const uint64_t spare_count =
+      std::min(space_.get_dirty_budget().get_available(), space_.get_writeback().get_free_space_count());
+  return max_output_bytes_ + spare_count / 2 * kPageSize;
+}
+
 void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report) {
   const Duration boundary_delay = jobs_.get_boundary_delay();
   if (is_serving() && !has_measured_link_) {

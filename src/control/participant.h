@@ -56,8 +56,8 @@ class Participant : public AsyncScope, private JobCluster {
   /// While this is set, the node gives up its read copies and its jobs, so that a freeze can leave it out.
   void set_suspend_imminent(bool is_suspend_imminent);
 
-  /// The most output of this node's jobs for which a freeze has time and disk space.
-  uint64_t get_max_output_bytes() const { return max_output_bytes_; }
+  /// The most output of this node's jobs for which a cut has time and disk space now.
+  uint64_t get_max_output_bytes();
 
  private:
   void update_output_limit(Duration deadline);
@@ -121,7 +121,8 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_suspend_imminent_ = false;
   bool is_measuring_link_ = false;
   bool has_measured_link_ = false;
-  uint64_t max_output_bytes_ = UINT64_MAX;
+  /// The output for which the node has given up credit.
+  uint64_t max_output_bytes_ = UINT64_MAX / 2;
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;
