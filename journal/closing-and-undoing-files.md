@@ -55,8 +55,27 @@ that shows it before its first record, so the binding asks each unit.
   that case. Not built: proving at the restore that the exit and its sync had finished.
 - Sizes alone did not identify a file. An independent tester (a model) had a restore overwrite a hard link's other name, a file that a user had replaced with a shorter one, and
   the files of a renamed directory. The logs now hold each file's inode number and birth time, and the size and time of its last change, and a file that has replaced the original is separated from its other links.
-- Empty files are not logged. They have no record, and programs use them as markers.
+- Empty files are left as they are. They have no record, and programs use them as markers, such as "this step has crashed once". Only one that would
+  make a repeated step fail is rolled back: it was created exclusively, or is in a directory that the step creates.
+- A renamed file returns as a copy with its attributes. Renaming it back would keep its hard links, but needs an order among the renames of all
+  machines, whereas the state of each path at the cut needs none.
 - `--append-file` stays for files that several jobs share, and for the cuts of earlier releases.
+
+## Other writers
+
+A restore undid another program's write in place whenever the job's writes explained the file's size ([L410](bugs/L410-restore-undoes-other-writer.md)).
+
+| Option | Result |
+|---|---|
+| Compare the change time before each observed call | The observer sees a call before it runs, so it never learns the time that the call sets. Other tasks set it too, and NFS sets it at the writeback. |
+| Let the observer make each write itself | It would know the result, but a write could then land after its task was killed, and without the task's limits. |
+| A checksum of each write, or of each block after it | A later write to a part of the range invalidates the first. Two tasks that write to one block cannot predict the second. |
+| fanotify | It gives an unprivileged node no process ids, and sees no other machine. |
+| **A checksum that is a sum over the file's bytes** | Chosen. Each write adds its new bytes and subtracts the old ones, so the logs of all tasks add up in any order, in 16 bytes a file. |
+
+- A signal can end a write at any page. The log therefore ends with what each page of each thread's last call adds, and the restore searches for the calls that did not finish.
+- The offsets of concurrent appends are unknown. For those files only the sum that ignores offsets is compared, so a program that only reorders bytes is not noticed.
+- No observer can tell whose store changed a mapped file. Leaving every such file would keep the job's later writes, so it is restored, named, and its replaced blocks are kept in a copy.
 
 ## Costs
 

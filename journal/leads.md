@@ -7,8 +7,6 @@ Testers and developers (all models) reproduced each of these, or found it in the
 
 | Area | What happens | Cause |
 |---|---|---|
-| Undoing, other writers | A restore undoes another program's write in place if it leaves a size that the job's writes explain, and was made before or within 60 s after the job's last write. That holds at any time if the job's host crashed or the file was mapped, and on FUSE also for a replacement. The replaced bytes stay in the undo log until it expires, but no command extracts them. | A file is identified by its inode, birth time, size and modification time. |
-| Undoing, metadata | A file that is renamed back loses its owner and time. `ln -f` leaves its temporary name. A step that creates a directory or a link fails with EEXIST after a rollback. | A renamed file is restored as a copy, and directories and links are not undone. |
 | Replaced processes | The first checkpoint splits a log if each process truncates it in its first step, rotates it, or a wrapper moves it. An implicit Fortran unit loses its first record. A Zarr dataset that each start recreates is erased, and is not named. At 36616be only a move or a restore did so. | Floe learns what a start does only from a later process. |
 | Slow processes | With a start of 5 s, an open log and a checkpoint every 3 s, a task made 102 steps in 30 s, against 484 at 36616be. With a thread that outlives `floe_run_task`, a cut took 10 s instead of 0.08 s, and named a complete log. | Each cut replaces the process, whatever that costs. |
 | New hosts | A node that joins beside a job without `--on`, and dies in that view change, is never dropped, and the freeze fails (3 of 3). Its reason often names no node. `tests/bindings/test_joining_hosts.py` is the expected failure. | `has_job_progress` counts a recorded host whose tasks have run no step. |

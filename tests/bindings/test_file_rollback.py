@@ -1,5 +1,6 @@
 """When a cut replaces a task's process, and what a restore does with files that it cannot simply roll back."""
 
+import os
 import subprocess
 
 import pytest
@@ -19,6 +20,25 @@ def finish_job(cluster, jobs):
     jobs.wait_for_progress("job")
     jobs.create_files("job.done")
     return cluster.run_json("wait", "job")
+
+
+def run_after_checkpoint(cluster, jobs, statement, setup=""):
+    """Starts a job, and has one step after a checkpoint run `statement`. A repetition of that step does not."""
+    step = f"if exists('go'): os.unlink('go'); {statement}; open('ran', 'w').close()"
+    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    cluster.run("checkpoint")
+    jobs.create_files("go")
+    jobs.wait_for_file("ran")
+
+
+def describe_tree(directory):
+    """Omits the times of directories, and the files' numbers of links."""
+    entries = {}
+    for path in directory.rglob("*"):
+        status = path.lstat()
+        contents = os.readlink(path) if path.is_symlink() else path.is_file() and (path.read_text(), status.st_mtime_ns)
+        entries[str(path.relative_to(directory))] = (oct(status.st_mode), status.st_uid, status.st_gid, contents)
+    return entries
 
 
 def list_records(jobs):
@@ -101,22 +121,111 @@ def test_file_that_another_program_has_appended_to_is_kept_and_named(cluster, jo
     ("true", "echo one > result", "echo two > result; touch -d '2 minutes' result", "result", "two"),
     ("echo one > message", "rm message", "echo two > message", "message", "two"),
     ("echo one > part", "cat part > report", "echo 2 >> report", "report", "one 2"),
-    ("mkdir a b; echo 1 > a/f; echo 2 > b/f", "rm -r a; mv b a; echo 3 >> a/f", "true", "a/f", "2 3"),
-], ids=["hard_link", "backup", "replaced", "shortened", "edited", "delivered", "copied", "directory"])
+    ("mkdir a b; echo 1 > a/f; echo 2 > b/f", "rm -r a; mv b a", "echo 3 >> a/f", "a/f", "2 3"),
+    ("echo 1 2 3 > table", "printf 4 1<> table", "printf '4 5' 1<> table", "table", "4 5 3"),
+    ("echo 1 > table", "echo 2 >> table", "sed s/2/3/ table 1<> table", "table", "1 3"),
+], ids=["hard_link", "backup", "replaced", "shortened", "edited", "delivered", "copied", "directory", "in_place",
+        "appended_record"])
 def test_restore_keeps_bytes_that_the_job_has_not_written(
         cluster, jobs, preparation, job_command, user_command, name, expected_text):
     cluster.create(1, checkpoint_interval="off")
     subprocess.run(preparation, shell=True, check=True, cwd=jobs.directory)
-    step = f"if exists('go'): os.unlink('go'); assert os.system({job_command!r}) == 0; open('ran', 'w').close()"
-    jobs.start_job("job", "--tasks=1", step=step)
-    cluster.run("checkpoint")
-    jobs.create_files("go")
-    jobs.wait_for_file("ran")
+    run_after_checkpoint(cluster, jobs, f"assert os.system({job_command!r}) == 0")
     subprocess.run(user_command, shell=True, check=True, cwd=jobs.directory)
     cluster.run("restore")
     is_named = str(jobs.directory / name) in finish_job(cluster, jobs)["untruncated_files"]
     assert (jobs.directory / name).read_text().split() == expected_text.split()
     assert is_named == (name not in ["new", "backup"])
+
+
+TREE = """
+    mkdir -p tree/old/inner tree/other; cd tree; echo 1 > data; echo 2 > old/inner/data; touch old/empty
+    ln -s data latest; mkfifo pipe; chmod 640 data; chmod 750 old; touch -d 2001-02-03 data
+    [ "$(id -u)" != 0 ] || chown 12:34 data old
+"""
+
+
+@pytest.mark.parametrize("command", [
+    "mkdir -p new/inner/; touch new/inner/empty; echo 3 > new/data; ln data hard; ln -s data soft; mkfifo new/pipe",
+    "ln -sf old latest; ln -f old/inner/data data; set -C; : > lock",
+    "mv data data.1; echo 3 > data; rm latest pipe; echo 4 > latest",
+    "rm -r old; mkdir old; echo 3 > old/new",
+    "mv old other/moved; mkdir staged; cp data staged; mv staged old",
+    "chmod 700 data other; touch data; [ $(id -u) != 0 ] || chown 56 data other",
+], ids=["creation", "forced_links", "rotation", "removal", "moved_directories", "attributes"])
+def test_each_restore_brings_back_the_directories_links_and_attributes_of_its_cut(cluster, jobs, command):
+    cluster.create(1, checkpoint_interval="off")
+    subprocess.run(TREE, shell=True, check=True, cwd=jobs.directory)
+    earlier_tree = describe_tree(jobs.directory / "tree")
+    run_after_checkpoint(cluster, jobs, f"assert os.system({f'set -e; cd tree; {command}'!r}) == 0")
+    later_tree = describe_tree(jobs.directory / "tree")
+    earlier_cut = cluster.get_status()["last_cut"]
+    cluster.run("pin", earlier_cut)
+    later_cut = cluster.run_json("checkpoint")["cut"]
+    for cut, expected_tree in [(earlier_cut, earlier_tree), (later_cut, later_tree), (earlier_cut, earlier_tree)]:
+        cluster.run("restore", "--cut", cut)
+        jobs.wait_for_progress("job")
+        assert describe_tree(jobs.directory / "tree") == expected_tree
+        assert cluster.get_job("job")["untruncated_files"] == []
+
+
+def test_new_directory_with_a_file_of_another_program_is_kept_and_named(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    run_after_checkpoint(cluster, jobs, "os.system('mkdir output; echo 1 > output/result')")
+    jobs.create_files("output/notes")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "output")]
+    assert os.listdir(jobs.directory / "output") == ["notes"]
+
+
+@pytest.mark.parametrize("opens_first", [True, False], ids=["open_file", "later_file"])
+def test_writes_through_aio_are_undone_and_kept_in_a_copy(cluster, jobs, opens_first):
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "data").write_text("0123")
+    setup = f"""
+        import ctypes, platform, struct
+        call, context, data = ctypes.CDLL(None).syscall, ctypes.c_ulong(), ctypes.create_string_buffer(b"abcd")
+        SETUP, SUBMIT, GET_EVENTS = (206, 209, 208) if platform.machine() == "x86_64" else (0, 2, 4)
+
+        def write_data():
+            descriptor = os.open("data", os.O_WRONLY) if {opens_first} else None
+            assert call(SETUP, 1, ctypes.byref(context)) == 0
+            descriptor = descriptor or os.open("data", os.O_WRONLY)
+            request = struct.pack("16xHhIQQq16x", 1, 0, descriptor, ctypes.addressof(data), 4, 2)
+            assert call(SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
+            assert call(GET_EVENTS, context, ctypes.c_long(1), ctypes.c_long(1), (ctypes.c_char * 32)(), None) == 1
+            os.close(descriptor)
+    """
+    run_after_checkpoint(cluster, jobs, "write_data()", setup)
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
+    assert [(jobs.directory / name).read_text() for name in ["data", "data.floe-1"]] == ["0123", "01abcd"]
+
+
+def test_restore_names_the_directory_of_a_job_that_has_set_up_io_uring(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    run_after_checkpoint(cluster, jobs, "ctypes.CDLL(None).syscall(425, 1, (ctypes.c_char * 120)())", "import ctypes")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/"]
+
+
+def test_tasks_that_are_killed_in_their_writes_leave_no_file_named(cluster, jobs):
+    cluster.create(2, checkpoint_interval="off")
+    step = """
+        for count in range(20):
+            with open("log", "ab") as log, open("data", "r+b") as data:
+                log.write(b"%d\\n" % task.step_index)
+                os.pwrite(data.fileno(), os.urandom(300000), 300000 * task.index)
+    """
+    (jobs.directory / "data").touch()
+    jobs.start_job("job", "--tasks=4", step=step)
+    cluster.run("checkpoint")
+    for _ in range(3):
+        jobs.wait_for_progress("job")
+        cluster.run("restore")
+    job = finish_job(cluster, jobs)
+    assert job["untruncated_files"] == []
+    assert sorted(list_records(jobs)) == sorted(80 * list(range(job["step_index"] + 1)))
 
 
 @pytest.mark.parametrize("setup, opening, earlier_names", [

@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -26,15 +27,21 @@ using Kind = FileCall::Kind;
 
 #if defined(__x86_64__)
 constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_X86_64;
-constexpr auto kLegacyCalls = std::to_array<uint32_t>({SYS_open, SYS_creat, SYS_unlink, SYS_rename});
+constexpr auto kLegacyCalls =
+    std::to_array<uint32_t>({SYS_open, SYS_creat, SYS_unlink, SYS_rename, SYS_rmdir, SYS_mkdir, SYS_mknod, SYS_symlink,
+                             SYS_link, SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes});
 #else
 constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_AARCH64;
 constexpr std::array<uint32_t, 0> kLegacyCalls{};
 #endif
-constexpr auto kFileCalls =
-    std::to_array<uint32_t>({SYS_write, SYS_openat, SYS_openat2, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2,
-                             SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_ftruncate, SYS_truncate, SYS_fallocate,
-                             SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_execve});
+/// SYS_fchmodat2 of Linux 6.6.
+constexpr uint32_t kChangeModeCall = 452;
+constexpr auto kFileCalls = std::to_array<uint32_t>(
+    {SYS_write,     SYS_openat,    SYS_openat2,   SYS_pwrite64,        SYS_writev,        SYS_pwritev,
+     SYS_pwritev2,  SYS_sendfile,  SYS_splice,    SYS_copy_file_range, SYS_ftruncate,     SYS_truncate,
+     SYS_fallocate, SYS_unlinkat,  SYS_renameat,  SYS_renameat2,       SYS_execve,        SYS_mkdirat,
+     SYS_mknodat,   SYS_symlinkat, SYS_linkat,    SYS_fchmod,          SYS_fchmodat,      kChangeModeCall,
+     SYS_fchown,    SYS_fchownat,  SYS_utimensat, SYS_io_setup,        SYS_io_uring_setup});
 
 /// No single call transfers more.
 constexpr uint64_t kMaxTransferSize = INT_MAX;
@@ -84,15 +91,14 @@ class ArgumentReader {
   }
 
   /// Arguments 1 and 2 are an array of iovec and its length.
-  uint64_t sum_segment_sizes() {
+  std::vector<iovec> read_segments() const {
     std::vector<iovec> segments(std::clamp(get_integer(2), 0, IOV_MAX));
     read_memory(1, segments.data(), segments.size() * sizeof(iovec));
-    uint64_t size = 0;
-    for (const iovec& segment : segments) {
-      size += std::min<uint64_t>(segment.iov_len, kMaxTransferSize);
-    }
-    return size;
+    return segments;
   }
+
+  /// Arguments 1 and 2 are an address and a size.
+  std::vector<iovec> get_segment() const { return {{reinterpret_cast<void*>(arguments_[1]), arguments_[2]}}; }
 
  private:
   /// Returns the bytes that precede the first unreadable page, or -1.
@@ -115,6 +121,33 @@ FileCall make_write(int descriptor, std::optional<uint64_t> offset, uint64_t siz
           .size = std::min(size, kMaxTransferSize)};
 }
 
+FileCall make_write(int descriptor, std::optional<uint64_t> offset, std::vector<iovec> segments, int flags = 0) {
+  uint64_t size = 0;
+  for (const iovec& segment : segments) {
+    size += std::min<uint64_t>(segment.iov_len, kMaxTransferSize);
+  }
+  FileCall call = make_write(descriptor, offset, size, flags);
+  call.segments = std::move(segments);
+  return call;
+}
+
+FileCall make_creation(PathArgument path, mode_t type, std::string link_target = {}) {
+  return {.kind = Kind::kCreate,
+          .path = std::move(path),
+          .type = (type & S_IFMT) == 0 ? S_IFREG : type & S_IFMT,
+          .link_target = std::move(link_target)};
+}
+
+/// Arguments 0 and 1 are a directory and a path. Without a path, the call changes that descriptor's file.
+FileCall decode_attribute_change(ArgumentReader& reader, int flags) {
+  const int descriptor = reader.get_integer(0);
+  PathArgument path = reader.get_number(1) == 0 ? PathArgument() : reader.read_path(1, descriptor);
+  return {.kind = Kind::kSetAttributes,
+          .descriptor = path.name.empty() ? descriptor : -1,
+          .path = std::move(path),
+          .flags = flags};
+}
+
 FileCall add_source(FileCall call, int descriptor, std::optional<uint64_t> offset) {
   call.source_descriptor = descriptor;
   call.source_offset = offset;
@@ -132,7 +165,10 @@ FileCall decode_allocation(const ArgumentReader& reader) {
   return {.kind = Kind::kWrite,
           .descriptor = reader.get_integer(0),
           .offset = offset,
-          .size = shifts_contents ? INT64_MAX - offset : size};
+          .size = shifts_contents ? INT64_MAX - offset : size,
+          .contents = shifts_contents                                               ? FileCall::Contents::kUnknown
+                      : (mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0 ? FileCall::Contents::kZeros
+                                                                                    : FileCall::Contents::kUnchanged};
 }
 
 FileCall decode_arguments(int number, ArgumentReader& reader) {
@@ -147,7 +183,48 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
       return {.kind = Kind::kRemove, .path = reader.read_path(0)};
     case SYS_rename:
       return {.kind = Kind::kRename, .path = reader.read_path(0), .new_path = reader.read_path(1)};
+    case SYS_rmdir:
+      return {.kind = Kind::kRemove, .path = reader.read_path(0), .flags = AT_REMOVEDIR};
+    case SYS_mkdir:
+    case SYS_mknod:
+      return make_creation(reader.read_path(0), number == SYS_mkdir ? S_IFDIR : reader.get_integer(1));
+    case SYS_symlink:
+      return make_creation(reader.read_path(1), S_IFLNK, reader.read_path(0).name);
+    case SYS_link:
+      return {.kind = Kind::kLink, .path = reader.read_path(0), .new_path = reader.read_path(1)};
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+    case SYS_utime:
+    case SYS_utimes:
+      return {.kind = Kind::kSetAttributes,
+              .path = reader.read_path(0),
+              .flags = number == SYS_lchown ? AT_SYMLINK_NOFOLLOW : 0};
 #endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return make_creation(reader.read_path(1, descriptor), number == SYS_mkdirat ? S_IFDIR : reader.get_integer(2));
+    case SYS_symlinkat:
+      return make_creation(reader.read_path(2, reader.get_integer(1)), S_IFLNK, reader.read_path(0).name);
+    case SYS_linkat:
+      return {.kind = Kind::kLink,
+              .path = reader.read_path(1, descriptor),
+              .new_path = reader.read_path(3, reader.get_integer(2)),
+              .flags = reader.get_integer(4)};
+    case SYS_fchmod:
+    case SYS_fchown:
+      return {.kind = Kind::kSetAttributes, .descriptor = descriptor};
+    case SYS_fchmodat:
+      return decode_attribute_change(reader, 0);
+    case kChangeModeCall:
+    case SYS_utimensat:
+      return decode_attribute_change(reader, reader.get_integer(3));
+    case SYS_fchownat:
+      return decode_attribute_change(reader, reader.get_integer(4));
+    case SYS_io_setup:
+      return {.kind = Kind::kSetUpAio};
+    case SYS_io_uring_setup:
+      return {.kind = Kind::kSetUpRing};
     case SYS_openat:
       return {.kind = Kind::kOpen, .path = reader.read_path(1, descriptor), .flags = reader.get_integer(2)};
     case SYS_openat2:  // The flags are the first member of struct open_how.
@@ -155,7 +232,7 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
     case SYS_execve:
       return {.kind = Kind::kExecute, .path = reader.read_path(0)};
     case SYS_unlinkat:
-      return {.kind = Kind::kRemove, .path = reader.read_path(1, descriptor)};
+      return {.kind = Kind::kRemove, .path = reader.read_path(1, descriptor), .flags = reader.get_integer(2)};
     case SYS_renameat:
     case SYS_renameat2:
       return {.kind = Kind::kRename,
@@ -163,15 +240,15 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
               .new_path = reader.read_path(3, reader.get_integer(2)),
               .flags = number == SYS_renameat2 ? reader.get_integer(4) : 0};
     case SYS_write:
-      return make_write(descriptor, std::nullopt, reader.get_number(2));
+      return make_write(descriptor, std::nullopt, reader.get_segment());
     case SYS_pwrite64:
-      return make_write(descriptor, reader.get_number(3), reader.get_number(2));
+      return make_write(descriptor, reader.get_number(3), reader.get_segment());
     case SYS_writev:
-      return make_write(descriptor, std::nullopt, reader.sum_segment_sizes());
+      return make_write(descriptor, std::nullopt, reader.read_segments());
     case SYS_pwritev:
-      return make_write(descriptor, reader.get_number(3), reader.sum_segment_sizes());
+      return make_write(descriptor, reader.get_number(3), reader.read_segments());
     case SYS_pwritev2:
-      return make_write(descriptor, reader.get_number(3), reader.sum_segment_sizes(),
+      return make_write(descriptor, reader.get_number(3), reader.read_segments(),
                         (reader.get_integer(5) & RWF_APPEND) != 0 ? O_APPEND : 0);
     case SYS_sendfile:
       return add_source(make_write(descriptor, std::nullopt, reader.get_number(3)), reader.get_integer(1),
@@ -267,18 +344,27 @@ FileDescriptor receive_listener(int socket) {
   return FileDescriptor(listener);
 }
 
-std::string read_written_bytes(const FileCall& call) {
-  std::string bytes(call.size, '\0');
+std::optional<std::string> read_written_bytes(const FileCall& call, uint64_t position, uint64_t size) {
+  std::string bytes(size, '\0');
   const iovec local{bytes.data(), bytes.size()};
-  const iovec remote{reinterpret_cast<void*>(call.address), bytes.size()};
-  return ::process_vm_readv(call.thread_id, &local, 1, &remote, 1, 0) == std::ssize(bytes) ? bytes : "";
+  std::vector<iovec> remote;
+  for (const iovec& segment : call.segments) {
+    const uint64_t skipped_size = std::min<uint64_t>(position, segment.iov_len);
+    const uint64_t part_size = std::min(size, segment.iov_len - skipped_size);
+    if (part_size > 0) {
+      remote.push_back({static_cast<char*>(segment.iov_base) + skipped_size, part_size});
+    }
+    position -= skipped_size;
+    size -= part_size;
+  }
+  const ssize_t read_size = ::process_vm_readv(call.thread_id, &local, 1, remote.data(), remote.size(), 0);
+  return read_size == std::ssize(bytes) ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
 FileCall decode_file_call(const seccomp_notif& notification) {
   ArgumentReader reader(notification);
   FileCall call = decode_arguments(notification.data.nr, reader);
   call.thread_id = static_cast<pid_t>(notification.pid);
-  call.address = notification.data.nr == SYS_write ? notification.data.args[1] : 0;
   return reader.is_valid() ? call : FileCall();
 }
 

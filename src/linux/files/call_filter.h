@@ -5,6 +5,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <cstdint>
 #include <optional>
@@ -23,15 +24,35 @@ struct PathArgument {
 
 /// A system call that has not run yet.
 struct FileCall {
-  enum class Kind : uint8_t { kOther, kOpen, kWrite, kResize, kMap, kRemove, kRename, kExecute };
+  enum class Kind : uint8_t {
+    kOther,
+    kOpen,
+    kWrite,
+    kResize,
+    kMap,
+    kRemove,
+    kRename,
+    kExecute,
+    kLink,
+    /// Of a directory, a symbolic link or a special file.
+    kCreate,
+    kSetAttributes,
+    kSetUpAio,
+    kSetUpRing
+  };
+  /// What a kWrite puts into its range.
+  enum class Contents : uint8_t { kData, kZeros, kUnchanged, kUnknown };
 
   Kind kind = Kind::kOther;
   pid_t thread_id = 0;
   /// The caller's descriptor of the file, or -1 if `path` names it.
   int descriptor = -1;
   PathArgument path;
-  PathArgument new_path;  ///< Of kRename.
-  /// Those of `openat` or `renameat2`, or O_APPEND for a write that requests it.
+  PathArgument new_path;  ///< Of kRename and kLink.
+  /// Of kCreate: the type as in `st_mode`, and the target of a symbolic link.
+  mode_t type = 0;
+  std::string link_target;
+  /// Those of `openat`, `renameat2`, `unlinkat`, `linkat` or `fchownat`, or O_APPEND for a write that requests it.
   int flags = 0;
   /// Absent if a write uses the descriptor's position.
   std::optional<uint64_t> offset;
@@ -41,8 +62,9 @@ struct FileCall {
   int source_descriptor = -1;
   /// Absent if it uses that descriptor's position.
   std::optional<uint64_t> source_offset;
-  /// Of the bytes of a plain `write`, or else 0.
-  uintptr_t address = 0;
+  Contents contents = Contents::kData;
+  /// The data of a write in the caller's memory.
+  std::vector<iovec> segments;
 };
 
 class CallFilter {
@@ -62,8 +84,8 @@ class CallFilter {
 /// Returns the listener that is queued on `socket`, or an empty descriptor.
 FileDescriptor receive_listener(int socket);
 
-/// Returns the bytes at `call.address`, or an empty string.
-std::string read_written_bytes(const FileCall& call);
+/// Returns `size` bytes from `position` on of `call.segments`, or nothing if they cannot be read.
+std::optional<std::string> read_written_bytes(const FileCall& call, uint64_t position, uint64_t size);
 
 /// Reads the arguments of `notification` from its caller's memory. The kind is kOther if they are invalid.
 FileCall decode_file_call(const seccomp_notif& notification);

@@ -11,6 +11,8 @@
 #include <fstream>
 
 #include "base/hash.h"
+#include "linux/disk/file_system_sync.h"
+#include "linux/files/call_changes.h"
 #include "linux/files/code_files.h"
 #include "linux/files/shared_mounts.h"
 
@@ -22,20 +24,6 @@ using Kind = FileCall::Kind;
 
 constexpr size_t kMaxRememberedPathCount = 1024;
 constexpr uint64_t kMaxHeaderSize = 1 << 20;
-
-struct DescriptorState {
-  uint64_t position = 0;
-  int flags = 0;
-};
-
-/// `link` is /proc/ID/fd/NUMBER.
-DescriptorState read_descriptor_state(const fs::path& link) {
-  std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
-  DescriptorState state;
-  std::string name;
-  fields >> name >> state.position >> name >> std::oct >> state.flags;
-  return state;
-}
 
 /// `directory` is the root for an absolute `name`. A link in /proc/self would lead to a file of the node, so such links
 /// fail with ELOOP.
@@ -53,20 +41,6 @@ FileDescriptor open_path(const FileDescriptor& directory, const std::string& nam
 bool read_cached_status(const std::string& path, int flags, struct statx& status) {
   return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE | STATX_INO | STATX_BTIME,
                  &status) == 0;
-}
-
-/// Returns how many bytes the write `call` can take from its source.
-uint64_t get_write_size(const FileCall& call) {
-  if (call.source_descriptor < 0) {
-    return call.size;
-  }
-  const std::string link = fmt::format("/proc/{}/fd/{}", call.thread_id, call.source_descriptor);
-  struct statx status {};
-  if (!read_cached_status(link, 0, status) || !S_ISREG(status.stx_mode) || status.stx_size == 0) {
-    return call.size;
-  }
-  const uint64_t offset = call.source_offset.value_or(read_descriptor_state(link).position);
-  return std::min<uint64_t>(call.size, status.stx_size - std::min<uint64_t>(status.stx_size, offset));
 }
 
 bool is_same_file(const std::string& path, const struct statx& expected) {
@@ -119,7 +93,9 @@ bool is_job_file(std::string_view path) {
   constexpr auto kCacheDirectories = std::to_array<std::string_view>({"/__pycache__/", "/.cache/"});
   return path.starts_with('/') && !path.ends_with(" (deleted)") &&
          std::ranges::none_of(kSystemDirectories, [&](std::string_view prefix) { return path.starts_with(prefix); }) &&
-         std::ranges::none_of(kCacheDirectories, [&](std::string_view name) { return path.find(name) != path.npos; });
+         std::ranges::none_of(kCacheDirectories, [&](std::string_view name) {
+           return path.find(name) != path.npos || path.ends_with(name.substr(0, name.size() - 1));
+         });
 }
 
 FileCallHandler::FileCallHandler(TaskCommand command, fs::path configured_directory, TaskFileState& state)
@@ -134,8 +110,7 @@ bool FileCallHandler::check_file_reachable(const std::string& path, const struct
     return true;
   }
   if (is_same_file(fmt::format("/proc/{}/root{}", caller_id_, path), status)) {
-    report_condition(FileEventKind::kOpened);
-    report_condition(FileEventKind::kUnlogged);
+    report_unlogged_files();
   }
   return false;
 }
@@ -164,7 +139,7 @@ std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgume
   if (errno != ENOENT) {
     return std::nullopt;
   }
-  const fs::path name = path.name;
+  const fs::path name = path.name.substr(0, path.name.find_last_not_of('/') + 1);
   const FileDescriptor parent = open_path(directory, name.parent_path() / ".", O_DIRECTORY);
   std::error_code error;
   const fs::path parent_path = fs::read_symlink(get_own_link(parent), error);
@@ -185,18 +160,59 @@ CallResult FileCallHandler::handle_call(const FileCall& call) {
     handle_rename(call);
   } else if (call.kind == Kind::kExecute) {
     report_code_file(call.path.directory, call.path.name);
+  } else if (call.kind == Kind::kSetUpAio || call.kind == Kind::kSetUpRing) {
+    handle_asynchronous_setup(call);
+  } else if (call.kind == Kind::kCreate || call.kind == Kind::kLink) {
+    handle_creation(call);
   } else if (call.kind != Kind::kOther) {
+    const bool follows_link = call.kind != Kind::kRemove && (call.flags & AT_SYMLINK_NOFOLLOW) == 0;
     const std::optional<File> file =
-        call.descriptor < 0 ? find_file(call.path, call.kind != Kind::kRemove)
+        call.descriptor < 0 ? find_file(call.path, follows_link)
                             : find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
-    if (file && call.kind == Kind::kWrite && match_repeated_lines(call, *file)) {
+    if (!file) {
+      return {};
+    }
+    if (call.kind == Kind::kWrite && match_repeated_lines(call, *file)) {
       return {.byte_count = call.size};
     }
-    if (file && (S_ISREG(file->mode) || (file->mode == 0 && call.kind == Kind::kRemove))) {
+    if (call.kind == Kind::kRemove && S_ISDIR(file->mode) != ((call.flags & AT_REMOVEDIR) != 0)) {
+      return {};
+    }
+    if (call.kind == Kind::kSetAttributes && file->mode != 0) {
+      log_change(*file, {.flags = kHasChangedAttributes});
+    } else if (S_ISREG(file->mode) || (file->mode == 0 && call.kind == Kind::kRemove)) {
       handle_write(call, *file);
+    } else if (call.kind == Kind::kRemove && !S_ISSOCK(file->mode)) {
+      log_change(*file, {.is_removal = true});
     }
   }
   return {};
+}
+
+void FileCallHandler::handle_creation(const FileCall& call) {
+  const bool is_link = call.kind == Kind::kLink;
+  const std::optional<File> file = find_file(is_link ? call.new_path : call.path, false);
+  if (!file || file->mode != 0) {
+    return;
+  }
+  if (const std::optional<FileChange> change =
+          is_link ? describe_link(call, file->path)
+                  : FileChange{.identity = compute_entry_identity(call.type, call.link_target)}) {
+    log_change(*file, *change);
+  }
+}
+
+// A ring can also open, rename and delete files, of which the node learns nothing.
+void FileCallHandler::handle_asynchronous_setup(const FileCall& call) {
+  if (call.kind == Kind::kSetUpRing) {
+    report_unlogged_files();
+  }
+  has_asynchronous_writes_ = true;
+  for (const auto& [path, link] : list_writable_files({call.thread_id})) {
+    if (const std::optional<File> file = find_open_file(link); file && S_ISREG(file->mode)) {
+      log_change(*file, describe_asynchronous_writes(read_descriptor_state(link).flags));
+    }
+  }
 }
 
 // The path keeps its symbolic links, since the next process may find them pointing to other code.
@@ -244,6 +260,7 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
   report_condition(FileEventKind::kOpened);
   if (!state_.has_started) {
     if (FileDescriptor result = handle_initial_open(call, *file)) {
+      log_open(call.flags & ~O_TRUNC, *file);
       return {std::move(result)};
     }
   } else if ((call.flags & O_TRUNC) != 0) {
@@ -254,12 +271,20 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
   if (was_continuable(file->path)) {
     reopened_paths_.insert(file->path);
   }
-  if (file->mode == 0) {
-    get_log().note_creation(file->path);
-  } else if ((call.flags & O_TRUNC) != 0 && file->size > 0) {
-    log_change(*file, {.end_offset = UINT64_MAX});
-  }
+  log_open(call.flags, *file);
   return {};
+}
+
+void FileCallHandler::log_open(int flags, const File& file) {
+  if (file.mode == 0) {
+    // A repeated step could not create the file exclusively again, so it is no marker.
+    log_change(file, {.flags = (flags & O_EXCL) != 0 ? uint64_t{kHasChangedContents} : 0});
+  } else if ((flags & O_TRUNC) != 0 && file.size > 0) {
+    log_change(file, {.end_offset = UINT64_MAX});
+  }
+  if (has_asynchronous_writes_ && (flags & O_ACCMODE) != O_RDONLY) {
+    log_change(file, describe_asynchronous_writes(flags));
+  }
 }
 
 // A cut replaces the process of a task that has a file open. The new process of `model > log` must not erase the log.
@@ -346,7 +371,7 @@ bool FileCallHandler::match_repeated_lines(const FileCall& call, const File& fil
   if (call.size > std::min(initial.continued_size - offset, kMaxHeaderSize)) {
     return false;
   }
-  const std::string bytes = read_written_bytes(call);
+  const std::string bytes = read_written_bytes(call, 0, call.size).value_or("");
   const FileDescriptor source(::open(file.path.c_str(), O_RDONLY | O_CLOEXEC));
   const Result<std::string> present_bytes = read_file_range(source.get(), offset, call.size);
   // A compressor's header must precede each of its members.
@@ -375,8 +400,9 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
         keep_earlier_records(file);
       }
     }
-    if (file.size > 0) {
-      log_change(file, {.end_offset = UINT64_MAX, .is_removal = true});
+    if (file.mode != 0) {
+      const uint64_t flags = file.size > 0 ? uint64_t{kHasChangedContents} : 0;
+      log_change(file, {.end_offset = UINT64_MAX, .is_removal = true, .flags = flags});
     }
     return;
   }
@@ -393,35 +419,22 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
     }
     if (call.size != file.size) {
       update_initial_file(file, call.size, call.size < file.size);
-      log_change(file, {call.size, UINT64_MAX, call.size - std::min(call.size, file.size)});
+      log_change(file,
+                 {.offset = call.size, .end_offset = UINT64_MAX, .growth = call.size - std::min(call.size, file.size)});
     }
     return;
   }
-  // The size was read first, so a concurrent write through the same descriptor can only increase the growth.
-  const DescriptorState descriptor =
-      read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
-  const uint64_t size = get_write_size(call);
-  if (size == 0 || (descriptor.flags & O_ACCMODE) == O_RDONLY ||
-      (call.source_descriptor >= 0 && (descriptor.flags & O_APPEND) != 0)) {
+  const std::optional<FileChange> change = describe_write(call, file.size);
+  if (!change) {
     return;
   }
   ++state_.write_count;
-  if (call.kind == Kind::kWrite && ((descriptor.flags | call.flags) & O_APPEND) != 0) {
-    update_initial_file(file, file.size, false);
-    return log_change(file, {.growth = size});
-  }
-  const uint64_t offset = call.offset.value_or(descriptor.position);
-  const uint64_t end_offset = offset + size;
-  update_initial_file(file, offset, false);
-  const bool is_mapping = call.kind == Kind::kMap;
-  if (is_mapping) {
+  update_initial_file(file, change->offset, false);
+  if (call.kind == Kind::kMap) {
     const std::scoped_lock lock(state_.mutex);
     state_.mapper_by_path[file.path] = call.thread_id;
   }
-  log_change(file, {.offset = offset,
-                    .end_offset = end_offset,
-                    .growth = is_mapping ? 0 : end_offset - std::min(end_offset, file.size),
-                    .is_mapping = is_mapping});
+  log_change(file, *change);
 }
 
 void FileCallHandler::update_initial_file(const File& file, uint64_t offset, bool is_truncation) {
@@ -452,22 +465,13 @@ void FileCallHandler::handle_rename(const FileCall& call) {
       ((call.flags & RENAME_NOREPLACE) != 0 && target->mode != 0)) {
     return;
   }
-  if (S_ISDIR(source->mode)) {
-    log_change(*source, {});  // A rollback names both, and leaves their files as they are.
-    return log_change(*target, {});
-  }
   if (const auto found = initial_files_.find(source->path);
       found != initial_files_.end() && found->second.has_lost_records && target->size > 0) {
     keep_earlier_records(*target);  // As in `model > raw && mv raw log`.
   }
   initial_files_.erase(source->path);
   initial_files_.erase(target->path);
-  const auto get_size = [](const File& file) { return S_ISREG(file.mode) ? file.size : 0; };
-  if (get_size(*source) > 0 || get_size(*target) > 0) {
-    log_change(*source, {0, UINT64_MAX, (call.flags & RENAME_EXCHANGE) != 0 ? get_size(*target) : 0, true,
-                         (call.flags & RENAME_EXCHANGE) != 0 ? target->identity : 0});
-    log_change(*target, {0, UINT64_MAX, get_size(*source), false, source->identity});
-  }
+  log_changes(describe_rename(source->path, target->path, call.flags));
 }
 
 bool FileCallHandler::is_declared_file(const std::string& path) {
@@ -497,17 +501,38 @@ UndoLogWriter& FileCallHandler::get_log() {
 }
 
 void FileCallHandler::log_change(const File& file, FileChange change) {
-  change.previous_size = file.size;
-  change.identity = change.identity != 0 ? change.identity : file.identity;
-  state_.written_files->add_path(file.path, false);
-  if (is_declared_file(file.path)) {
+  change.path = file.path;
+  change.previous_size = S_ISREG(file.mode) ? file.size : 0;
+  change.identity = S_ISREG(file.mode) ? file.identity : change.identity;
+  log_changes({std::move(change)});
+}
+
+void FileCallHandler::log_changes(std::vector<FileChange> changes) {
+  bool changes_contents = false;
+  for (FileChange& change : changes) {
+    change.thread_id = caller_id_;
+    changes_contents |= change.flags != 0;
+    if (change.growth > 0 || (change.previous_size > 0 && (change.flags & kHasChangedContents) != 0)) {
+      state_.written_files->add_path(change.path, false);
+    }
+  }
+  std::erase_if(changes, [this](const FileChange& change) { return is_declared_file(change.path); });
+  if (changes.empty()) {
     return;
   }
   report_condition(FileEventKind::kOpened);
-  if (const Result<bool> result = get_log().record_change(file.path, change); !result) {
+  if (const Result<bool> result = get_log().record_changes(changes); !result && changes_contents) {
     if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
-      spdlog::warn("a restore will not roll back {}: {}", file.path, result.error().message);
+      spdlog::warn("a restore will not roll back {}: {}", changes.front().path, result.error().message);
     }
+    report_condition(FileEventKind::kUnlogged);
+  }
+}
+
+// A restore takes the job's record from its cut, so only the log can tell it what began later.
+void FileCallHandler::report_unlogged_files() {
+  if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
+    log_changes({{.path = command_.working_directory + "/", .flags = kHasChangedContents | kHasUnloggedFiles}});
     report_condition(FileEventKind::kUnlogged);
   }
 }

@@ -11,7 +11,7 @@
 
 #include "env/task_launcher.h"
 #include "linux/files/call_filter.h"
-#include "linux/files/undo_log.h"
+#include "linux/files/undo_log_writer.h"
 #include "linux/files/written_files.h"
 
 namespace floe {
@@ -124,12 +124,18 @@ class FileCallHandler {
   void mark_recreated(const std::string& path);
   void handle_write(const FileCall& call, const File& file);
   void handle_rename(const FileCall& call);
+  void handle_creation(const FileCall& call);
+  void handle_asynchronous_setup(const FileCall& call);
   /// Follows a change of the bytes from `offset` on to a file that may be in `initial_files_`.
   void update_initial_file(const File& file, uint64_t offset, bool is_truncation);
   /// Whether the job has named the file with `--append-file`, which has its own rollback.
   bool is_declared_file(const std::string& path);
   UndoLogWriter& get_log();
+  void log_open(int flags, const File& file);
+  /// Sets the path, the previous size and the identity of `change` from `file`.
   void log_change(const File& file, FileChange change);
+  void log_changes(std::vector<FileChange> changes);
+  void report_unlogged_files();
   /// Reports an event that has no path, once.
   void report_condition(FileEventKind kind);
 
@@ -138,6 +144,8 @@ class FileCallHandler {
   TaskFileState& state_;
   /// The thread whose call is being handled.
   pid_t caller_id_ = 0;
+  /// A process of the task has set up io_uring or AIO, whose writes are not observed.
+  bool has_asynchronous_writes_ = false;
   std::optional<std::set<std::string>> declared_paths_;
   std::optional<UndoLogWriter> log_;
   const std::vector<std::string> bare_mount_points_;

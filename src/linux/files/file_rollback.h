@@ -10,8 +10,9 @@
 
 namespace floe {
 
-/// Gives each file that the job has changed its contents at `rollback.target_version`. Returns those that it leaves as
-/// they are, because the logs lack some of their bytes or another program has written to them. A repetition completes
+/// Gives each file that the job has changed its state at `rollback.target_version`. Returns those that it leaves as
+/// they are, because the logs lack some of their bytes or another program has written to them, and those whose replaced
+/// bytes it keeps in a copy. A repetition completes
 /// a rollback that has failed or was cut short.
 Result<std::vector<std::string>> roll_back_files(const std::filesystem::path& configured_directory,
                                                  const FileRollback& rollback);

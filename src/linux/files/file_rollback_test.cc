@@ -8,7 +8,7 @@
 #include <random>
 #include <sstream>
 
-#include "linux/files/undo_log.h"
+#include "linux/files/call_changes.h"
 #include "linux/temporary_directory.h"
 
 namespace floe {
@@ -44,22 +44,37 @@ class FileRollbackTest : public testing::Test {
     return make_file_version(1, epoch);
   }
 
-  void log_change(const std::string& name, const FileChange& change, size_t task_index = 0) {
-    ASSERT_TRUE(logs[task_index]->record_change(get_path(name), change));
+  void log_change(const std::string& name, FileChange change, size_t task_index = 0) {
+    change.path = get_path(name);
+    change.previous_size = open_directory_entry(change.path).get_size();
+    ASSERT_TRUE(logs[task_index]->record_change(change));
   }
 
-  void write_file(const std::string& name, uint64_t offset, const std::string& bytes, size_t task_index = 0) {
+  /// A signal ends the write after `written_size` bytes.
+  void write_file(const std::string& name, uint64_t offset, const std::string& bytes, size_t task_index = 0,
+                  size_t written_size = SIZE_MAX) {
+    if (!read_file(name)) {
+      log_change(name, {.flags = 0}, task_index);
+      std::ofstream(get_path(name)).close();
+    }
     const uint64_t end_offset = offset + bytes.size();
-    log_change(name, {offset, end_offset, end_offset - std::min(end_offset, read_file(name).value_or("").size())},
+    log_change(name,
+               {.offset = offset,
+                .end_offset = end_offset,
+                .growth = end_offset - std::min(end_offset, read_file(name)->size()),
+                .identity = read_identity(name),
+                .read_new_bytes = [&](uint64_t position, uint64_t size) { return bytes.substr(position, size); }},
                task_index);
-    std::ofstream(get_path(name), std::ios::app).close();
+    overwrite_file(name, offset, bytes.substr(0, written_size));
+  }
+
+  /// As another program does.
+  void overwrite_file(const std::string& name, uint64_t offset, const std::string& bytes) const {
     std::fstream(get_path(name)).seekp(static_cast<std::streamoff>(offset)) << bytes;
-    log_change(name, {.identity = read_identity(name)}, task_index);
   }
 
   void rename_file(const std::string& name, const std::string& new_name, size_t task_index = 0) {
-    log_change(name, {.end_offset = UINT64_MAX, .is_removal = true}, task_index);
-    log_change(new_name, {0, UINT64_MAX, read_file(name)->size(), false, read_identity(name)}, task_index);
+    ASSERT_TRUE(logs[task_index]->record_changes(describe_rename(get_path(name), get_path(new_name), 0)));
     fs::rename(get_path(name), get_path(new_name));
   }
 
@@ -95,7 +110,7 @@ TEST_F(FileRollbackTest, EveryCutOfABranchingHistoryGetsItsFilesBack) {
         const std::string bytes(1 + random() % (2 * kUndoBlockSize), static_cast<char>('a' + random() % 26));
         write_file(name, choice < 2 ? size : offset, bytes, task_index);
       } else if (choice == 4) {
-        log_change(name, {offset, UINT64_MAX}, task_index);
+        log_change(name, {.offset = offset, .end_offset = UINT64_MAX}, task_index);
         fs::resize_file(get_path(name), offset);
       } else {
         rename_file(name, names[1 - name_index], task_index);
@@ -122,12 +137,61 @@ TEST_F(FileRollbackTest, FileThatAnotherProgramHasExtendedOrReplacedIsNamed) {
   EXPECT_EQ(read_file("replaced"), "other text\n");
 }
 
+TEST_F(FileRollbackTest, FileThatAnotherProgramHasOverwrittenInPlaceIsNamed) {
+  const Paths names{"after", "appended", "before", "swapped"};
+  for (const std::string& name : names) {
+    write_file(name, 0, "0123456789");
+  }
+  const FileVersion version = take_cut();
+  for (const std::string& name : names) {
+    write_file(name, 0, "ab");
+  }
+  overwrite_file("after", 5, "x");
+  overwrite_file("before", 5, "x");
+  write_file("before", 2, "cd");
+  write_file("appended", 10, "cd");
+  overwrite_file("appended", 11, "x");
+  overwrite_file("swapped", 5, "65");
+  EXPECT_EQ(roll_back(version),
+            (Paths{get_path("after"), get_path("appended"), get_path("before"), get_path("swapped")}));
+  EXPECT_EQ(read_file("after"), "ab234x6789");
+  EXPECT_EQ(read_file("appended"), "ab23456789cx");
+  EXPECT_EQ(read_file("before"), "abcd4x6789");
+  EXPECT_EQ(read_file("swapped"), "ab23465789");
+}
+
+TEST_F(FileRollbackTest, WritesThatASignalHasEndedAreUndoneInEveryRollback) {
+  const std::string original(20000, 'o');
+  write_file("data", 0, original);
+  const FileVersion version = take_cut();
+  for (int round = 0; round < 3; ++round) {
+    write_file("data", 100, std::string(9000, 'a'), 0, 2 * 4096 - 100);
+    write_file("data", 19000, std::string(9000, 'b'), 1, 0);
+    EXPECT_EQ(roll_back(version), Paths());
+    EXPECT_TRUE(read_file("data") == original);
+    take_cut();
+  }
+}
+
+TEST_F(FileRollbackTest, BytesOfAnUnknownWriterOfAMappedFileAreKeptInACopy) {
+  write_file("data", 0, "0123456789");
+  const FileVersion version = take_cut();
+  log_change("data", {.end_offset = 10, .flags = kHasChangedContents | kHasUnobservedWrites});
+  overwrite_file("data", 5, "x");
+  const FileVersion later_version = take_cut();
+  EXPECT_EQ(roll_back(version), Paths{get_path("data")});
+  EXPECT_EQ(read_file("data"), "0123456789");
+  EXPECT_EQ(read_file("data.floe-1"), "01234x6789");
+  std::ignore = roll_back(later_version);
+  EXPECT_EQ(read_file("data"), "01234x6789");
+}
+
 TEST_F(FileRollbackTest, FileThatAnotherProgramHasCreatedAtTheOldPathOfARenamedOneIsKept) {
   write_file("old", 0, "records of the job\n");
   const FileVersion version = take_cut();
   rename_file("old", "new");
   std::ofstream(get_path("old")) << "note\n";
-  EXPECT_EQ(roll_back(version), (Paths{get_path("old"), get_path("new")}));
+  EXPECT_EQ(roll_back(version), (Paths{get_path("new"), get_path("old")}));
   EXPECT_EQ(read_file("old"), "note\n");
   EXPECT_EQ(read_file("new"), "records of the job\n");
 }
@@ -140,7 +204,7 @@ TEST_F(FileRollbackTest, RenamedFileThatWasTooLargeToSaveIsKept) {
   const FileVersion version = take_cut();
   rename_file("old", "new");
   write_file("log", 6, "second\n");
-  EXPECT_EQ(roll_back(version), (Paths{get_path("old"), get_path("new")}));
+  EXPECT_EQ(roll_back(version), (Paths{get_path("new"), get_path("old")}));
   EXPECT_TRUE(read_file("new") == bytes);
   EXPECT_EQ(read_file("log"), "first\n");
 }
@@ -149,9 +213,9 @@ TEST_F(FileRollbackTest, IncompleteLastRecordIsIgnored) {
   write_file("log", 0, "first\n");
   const FileVersion version = take_cut();
   write_file("log", 6, "second\n");
-  log_change("log", {0, 1});
+  log_change("log", {.end_offset = 1, .is_digested = false});
   const fs::path log_path = list_undo_logs(list_undo_directories({}, location).front())->rbegin()->second;
-  std::fstream(log_path).seekp(-3, std::ios::end).write("\0\0\0", 3).seekp(-13, std::ios::end).put('\0');
+  fs::resize_file(log_path, read_file(log_path)->rfind("second\n"));
   EXPECT_EQ(roll_back(version), Paths());
   EXPECT_EQ(read_file("log"), "first\n");
 }

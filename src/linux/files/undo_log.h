@@ -11,14 +11,13 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "base/duration.h"
 #include "base/file_descriptor.h"
 #include "base/result.h"
 #include "env/task_file_log.h"
+#include "linux/files/content_digest.h"
 
 namespace floe {
 
@@ -36,6 +35,25 @@ Result<std::string> read_file_range(int descriptor, uint64_t offset, uint64_t si
 /// Sets errno on failure.
 bool write_file_range(int descriptor, uint64_t offset, std::string_view bytes);
 
+/// What is at a path. It does not follow a symbolic link.
+struct DirectoryEntry {
+  /// `st_mode` is 0 if the path is absent.
+  struct stat status {};
+  std::string link_target;
+  /// Of a regular file that can be read.
+  FileDescriptor file;
+
+  /// As `compute_file_identity` for a regular file, and otherwise `compute_entry_identity`.
+  uint64_t get_identity() const;
+  /// 0 for anything but a regular file.
+  uint64_t get_size() const { return S_ISREG(status.st_mode) ? status.st_size : 0; }
+};
+
+/// Returns an absent entry if the path cannot be examined. Then errno has the reason.
+DirectoryEntry open_directory_entry(const std::string& path);
+/// Directories, links and special files have no contents of their own, so equal ones have one identity.
+uint64_t compute_entry_identity(mode_t mode, std::string_view link_target = {});
+
 /// Returns the directories that may have logs of the job. New logs go to the first. `configured_directory` may be
 /// empty.
 std::vector<std::filesystem::path> list_undo_directories(const std::filesystem::path& configured_directory,
@@ -43,12 +61,22 @@ std::vector<std::filesystem::path> list_undo_directories(const std::filesystem::
 /// Returns the paths of the logs in `directory`, by their versions.
 Result<std::multimap<FileVersion, std::filesystem::path>> list_undo_logs(const std::filesystem::path& directory);
 
-/// The stored description of a file before its first change.
-struct FileOrigin {
+/// The stored part of a FileOrigin.
+struct FileAttributes {
+  /// 0 for anything but a regular file.
   uint64_t size = 0;
   uint32_t tail_checksum = 0;
   /// As `st_mode`. 0 if the file was absent.
   uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  /// In nanoseconds since 1970.
+  int64_t modification_time = 0;
+};
+
+/// A file before its first change.
+struct FileOrigin : FileAttributes {
+  std::string link_target;
 };
 
 struct SavedBlock {
@@ -59,21 +87,42 @@ struct SavedBlock {
   uint64_t size = 0;
 };
 
-/// The stored description of the latest change that a process has begun.
-struct LastChange {
+/// The bits of ChangeSummary::flags.
+enum ChangeFlag : uint64_t {
+  /// Without it the process has at most created, moved or deleted an empty file, or set attributes.
+  kHasChangedContents = 1,
+  kHasChangedAttributes = 2,
+  /// `digest` may lack some changes, such as stores to a mapping.
+  kHasUnobservedWrites = 4,
+  /// A write went to the end of the file, wherever that was when it ran.
+  kHasAppended = 8,
+  kHasOverwritten = 16,
+  kHasSeveralThreads = 32,
+  /// A rollback has begun to rewrite the file. Its next change clears this.
+  kIsBeingRestored = 64,
+  /// The path is the working directory with a trailing slash, and stands for files that the log may lack.
+  kHasUnloggedFiles = 128
+};
+
+/// The stored sum of the changes that a process has begun to make to a file.
+struct ChangeSummary {
+  /// At least the number of bytes by which they have extended the file.
+  uint64_t growth = 0;
+  /// The size before and after the latest one.
   uint64_t previous_size = 0;
   uint64_t next_size = 0;
-  /// In nanoseconds since 1970. INT64_MAX once the file has been mapped, since its stores are not observed.
+  /// Of the latest one, in nanoseconds since 1970. INT64_MAX if later ones may not have been observed.
   int64_t time = 0;
+  /// What they add to the digest of the file.
+  ContentDigest digest;
+  uint64_t flags = 0;
 };
 
 /// What one log says of one file.
 struct LoggedFile {
   int64_t time = 0;
   FileOrigin origin;
-  /// At least the number of bytes by which the process has extended the file, unless the machine has crashed since.
-  uint64_t growth = 0;
-  LastChange last_change;
+  ChangeSummary summary;
   /// Other machines have another file at this path.
   bool is_machine_local = false;
   /// The process has deleted or renamed the file.
@@ -84,87 +133,19 @@ struct LoggedFile {
   std::vector<uint64_t> identities;
   /// By offset.
   std::map<uint64_t, SavedBlock> blocks;
+  /// A signal may have ended the last call of each thread at any page boundary. For each such call, the part of
+  /// `summary.digest` that follows each of those boundaries.
+  std::vector<std::vector<ContentDigest>> unfinished_changes;
 };
 
 struct UndoLog {
-  /// Whether each `growth` is known to be complete: the log was closed, or was written since this machine's boot.
-  bool is_growth_complete = false;
+  /// Whether each `summary` is known to be complete: the log was closed, or was written since this machine's boot.
+  bool is_complete = false;
   /// Omits the local files of other machines.
   std::map<std::string, LoggedFile> files;
 };
 
 /// Ignores an incomplete record at the end. With `omits_shared_files`, it returns only this machine's local files.
 Result<UndoLog> read_undo_log(const std::filesystem::path& path, bool omits_shared_files);
-
-struct FileChange {
-  /// The bytes that are overwritten or removed, as far as the file has them.
-  uint64_t offset = 0;
-  uint64_t end_offset = 0;
-  uint64_t growth = 0;
-  bool is_removal = false;
-  /// Of the file that is at the path after the change, or 0.
-  uint64_t identity = 0;
-  /// The size before the change, if it is known.
-  std::optional<uint64_t> previous_size;
-  bool is_mapping = false;
-};
-
-/// Writes one log, which it creates at the first change. For one thread. Its calls block.
-class UndoLogWriter {
- public:
-  /// Bytes beyond these limits are not saved, so a rollback leaves their file as it is.
-  struct Limits {
-    uint64_t file_bytes = uint64_t{256} << 20;
-    uint64_t log_bytes = uint64_t{1} << 30;
-  };
-
-  UndoLogWriter(std::filesystem::path directory, FileVersion version, Limits limits)
-      : directory_(std::move(directory)), version_(version), limits_(limits) {}
-  UndoLogWriter(const UndoLogWriter&) = delete;
-  UndoLogWriter& operator=(const UndoLogWriter&) = delete;
-  /// Marks the log as closed.
-  ~UndoLogWriter();
-
-  FileVersion get_version() const { return version_; }
-  /// Notes that the absent file at `path` is about to be created. It is logged only once it gets contents, since an
-  /// empty file has no record to repeat.
-  void note_creation(const std::string& path) { created_paths_.insert(path); }
-  /// Call it before `change` is made to the file at the canonical `path`, which may be absent or a directory. Returns
-  /// whether every byte that the change destroys was saved. Fails if the log cannot tell a rollback even that.
-  Result<bool> record_change(const std::string& path, const FileChange& change);
-  /// Starts to write the counts of growth to the disk or the file server, so that they survive this machine's crash.
-  void start_writeback();
-
- private:
-  struct FileState {
-    uint64_t original_size = 0;
-    uint64_t growth = 0;
-    LastChange last_change;
-    /// The offset of the file's first record.
-    uint64_t record_offset = 0;
-    uint64_t identity = 0;
-    bool is_removed = false;
-    uint64_t unsaved_offset = UINT64_MAX;
-    std::set<uint64_t> saved_offsets;
-  };
-
-  Result<> create_log();
-  Result<FileState> record_origin(const std::string& path);
-  /// Saves the blocks at `offsets`, which are ascending.
-  Result<> save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets);
-  Result<> append_record(uint32_t kind, const std::string& path, uint64_t value, std::string_view data = {});
-
-  const std::filesystem::path directory_;
-  const FileVersion version_;
-  const Limits limits_;
-  FileDescriptor log_;
-  uint64_t log_size_ = 0;
-  uint64_t log_device_ = 0;
-  bool must_sync_ = false;
-  bool has_new_growth_ = false;
-  TimePoint sync_time_;
-  std::set<std::string> created_paths_;
-  std::map<std::string, FileState> files_;
-};
 
 }  // namespace floe

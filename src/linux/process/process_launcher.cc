@@ -29,7 +29,7 @@ constexpr std::string_view kSocketVariablePrefix = "FLOE_SOCKET=";
 constexpr Duration kDescendantExitTimeout = 1s;
 /// Replaces that for those that may have output of a process that has succeeded. It excludes the time that they block.
 constexpr Duration kOutputEndTimeout = 10s;
-constexpr Duration kExitPollInterval = 5ms;
+constexpr Duration kDescendantPollInterval = 5ms;
 
 /// Passes the bytes of a pipe to `on_output`. It never has a read in flight, so `drain` cannot reorder them.
 class PipeReader : public AsyncScope {
@@ -104,11 +104,11 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   Future<> watch_exit(Clock& clock, ProcessSupervisor& supervisor) {
     ExitStatus status = co_await process_->wait_for_exit();
     for (Duration time = 0s; must_await_descendants(status, time, supervisor.is_node_exiting());
-         time += kExitPollInterval) {
+         time += kDescendantPollInterval) {
       if (status.is_success() || callbacks_.is_retired()) {
         (void)co_await callbacks_.wait_for_capacity().as_result();
       }
-      co_await sleep_for(clock, kExitPollInterval);
+      co_await sleep_for(clock, kDescendantPollInterval);
     }
     kill();
     if (has_killed_process_) {

@@ -1,0 +1,307 @@
+#include "linux/files/undo_log_writer.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <random>
+
+#include "base/system_error.h"
+#include "linux/disk/mount_table.h"
+#include "linux/files/undo_record.h"
+
+namespace floe {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A step may create thousands of files. A crash leaves at most those of this period in place.
+constexpr Duration kCreationSyncPeriod = 1s;
+/// Saved blocks take at most this share of the free space.
+constexpr uint64_t kFreeSpaceDivisor = 2;
+/// The kernel checks for a fatal signal before each page of a write.
+constexpr uint64_t kWriteUnitSize = 4096;
+constexpr uint64_t kWriteChunkSize = 256 << 10;
+/// How many threads' last calls count as possibly unfinished.
+constexpr size_t kMaxUnfinishedCallCount = 8;
+
+template <typename Value>
+std::string_view get_bytes(const Value& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+int64_t read_wall_time() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
+
+std::string format_record(UndoRecordKind kind, const std::string& path, uint64_t value, std::string_view data) {
+  UndoRecordHeader header{.kind = kind,
+                          .time = read_wall_time(),
+                          .value = value,
+                          .path_size = static_cast<uint32_t>(path.size()),
+                          .data_size = static_cast<uint32_t>(data.size())};
+  std::string record = fmt::format("{}{}{}", get_bytes(header), path, data);
+  header.checksum = compute_record_checksum(record);
+  std::memcpy(record.data(), &header, sizeof(header));
+  return record;
+}
+
+/// Some file systems cannot sync a directory.
+bool sync_directory(const fs::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return !directory || ::fsync(directory.get()) == 0 || errno == EINVAL;
+}
+
+bool is_on_file_server(const std::string& path) {
+  const Result<std::vector<Mount>> mounts = read_mount_table();
+  const Mount* const mount = mounts ? find_mount(*mounts, path) : nullptr;
+  return mount != nullptr && mount->kind == FileSystemKind::kRemote;
+}
+
+/// Returns the device of `path`, or of its nearest ancestor that exists.
+uint64_t find_device(fs::path path) {
+  struct stat status {};
+  while (::lstat(path.c_str(), &status) != 0 && path.has_relative_path()) {
+    path = path.parent_path();
+  }
+  return status.st_dev;
+}
+
+/// Returns what each page of `change` adds to the digest of the file at `path`, or nothing if that is unknown.
+std::optional<std::vector<ContentDigest>> digest_change(const std::string& path, const FileChange& change) {
+  const uint64_t old_end_offset = std::min(change.end_offset, change.previous_size);
+  const FileDescriptor file(
+      change.offset < old_end_offset ? ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC) : -1);
+  if (!change.read_new_bytes) {
+    const std::optional<ContentDigest> old_digest = digest_file_range(file.get(), change.offset, old_end_offset);
+    return old_digest ? std::optional(std::vector{change.added_digest - *old_digest}) : std::nullopt;
+  }
+  std::vector<ContentDigest> digests;
+  for (uint64_t offset = change.offset; offset < change.end_offset;) {
+    const uint64_t size = std::min(change.end_offset - offset, kWriteChunkSize - offset % kWriteChunkSize);
+    const std::optional<std::string> new_bytes = change.read_new_bytes(offset - change.offset, size);
+    const Result<std::string> old_bytes =
+        read_file_range(file.get(), offset, std::min(size, old_end_offset - std::min(offset, old_end_offset)));
+    if (!new_bytes || !old_bytes) {
+      return std::nullopt;
+    }
+    for (uint64_t position = 0; position < size;) {
+      const uint64_t unit_size = std::min(size - position, kWriteUnitSize - offset % kWriteUnitSize);
+      const auto digest_unit = [&](std::string_view bytes) {
+        return digest_bytes(offset, bytes.substr(std::min(position, bytes.size()), unit_size));
+      };
+      digests.push_back(digest_unit(*new_bytes) - digest_unit(*old_bytes));
+      position += unit_size;
+      offset += unit_size;
+    }
+  }
+  return digests;
+}
+
+}  // namespace
+
+UndoLogWriter::~UndoLogWriter() {
+  // The summaries must be durable before the record that vouches for them.
+  if (log_ && ::fdatasync(log_.get()) == 0) {
+    write_file_range(log_.get(), log_size_,
+                     format_record(UndoRecordKind::kEnd, "", 0, "") + format_unfinished_records());
+  }
+}
+
+void UndoLogWriter::start_writeback() {
+  if (std::exchange(has_new_summary_, false)) {
+    ::sync_file_range(log_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+}
+
+Result<> UndoLogWriter::create_log() {
+  std::random_device entropy;
+  const fs::path path = directory_ / fmt::format("{}-{:08x}{:08x}", version_, entropy(), entropy());
+  // An expiry may remove the empty directory between the two calls.
+  for (int attempt = 0; !log_ && attempt < 2; ++attempt) {
+    if (::mkdir(directory_.c_str(), 0700) != 0 && errno != EEXIST) {
+      break;
+    }
+    log_.reset(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  }
+  struct stat status {};
+  if (!log_ || ::fstat(log_.get(), &status) != 0 || !sync_directory(directory_) ||
+      !sync_directory(directory_.parent_path())) {
+    return make_system_error("cannot create the undo log {}", path.native());
+  }
+  log_device_ = status.st_dev;
+  return Ok{};
+}
+
+Result<> UndoLogWriter::append_record(UndoRecordKind kind, const std::string& path, uint64_t value,
+                                      std::string_view data) {
+  const std::string record = format_record(kind, path, value, data);
+  // After a failure, the next record overwrites this one.
+  if (!write_file_range(log_.get(), log_size_, record)) {
+    return make_system_error("cannot write an undo log in {}", directory_.native());
+  }
+  log_size_ += record.size();
+  return Ok{};
+}
+
+Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& change) {
+  if (!log_) {
+    FLOE_RETURN_IF_ERROR(create_log());
+  }
+  if (log_size_ == 0) {
+    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kStart, read_kernel_value("hostname"), kUndoFormatVersion,
+                                       read_kernel_value("random/boot_id")));
+  }
+  const std::string& path = change.path;
+  const DirectoryEntry entry = open_directory_entry(path);
+  const struct stat& status = entry.status;
+  FileAttributes origin{.size = entry.get_size(),
+                        .mode = status.st_mode,
+                        .user_id = status.st_uid,
+                        .group_id = status.st_gid,
+                        .modification_time = status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec};
+  const uint64_t tail_size = std::min(origin.size, kUndoTailSize);
+  const Result<std::string> tail = read_file_range(entry.file.get(), origin.size - tail_size, tail_size);
+  origin.tail_checksum = compute_undo_checksum(tail ? *tail : "");
+  const bool is_machine_local = find_device(path) != log_device_ && !is_on_file_server(path);
+  FileState state{.original_size = origin.size,
+                  .has_existed = origin.mode != 0,
+                  .record_offset = log_size_,
+                  .identity = entry.get_identity(),
+                  .thread_id = change.thread_id};
+  FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kOrigin, path, is_machine_local ? 1 : 0,
+                                     fmt::format("{}{}", get_bytes(origin), entry.link_target)));
+  FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kIdentity, path, state.identity));
+  return state;
+}
+
+Result<> UndoLogWriter::save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets) {
+  const uint64_t byte_count = std::min(offsets.size() * kUndoBlockSize, file.original_size);
+  struct statvfs space {};
+  if ((file.saved_offsets.size() + offsets.size()) * kUndoBlockSize > limits_.file_bytes ||
+      log_size_ + byte_count > limits_.log_bytes ||
+      (::fstatvfs(log_.get(), &space) == 0 && space.f_blocks != 0 &&
+       byte_count > space.f_bavail * space.f_frsize / kFreeSpaceDivisor)) {
+    return make_error(ErrorCode::kNoSpace, "the undo log has no room for {} bytes of {}", byte_count, path);
+  }
+  const FileDescriptor source(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!source && errno == ENOENT) {
+    return Ok{};  // Another process has saved and removed it.
+  }
+  for (const uint64_t offset : offsets) {
+    const Result<std::string> bytes = read_file_range(source.get(), offset, kUndoBlockSize);
+    FLOE_RETURN_IF_ERROR(bytes);
+    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kBlock, path, offset, *bytes));
+    file.saved_offsets.insert(offset);
+  }
+  return Ok{};
+}
+
+Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange& change) {
+  const uint64_t end_offset = std::min(change.end_offset, file.original_size);
+  std::vector<uint64_t> offsets;
+  if (change.offset < std::min(end_offset, file.unsaved_offset)) {
+    for (uint64_t offset = change.offset - change.offset % kUndoBlockSize;
+         offset < end_offset && offsets.size() <= limits_.file_bytes / kUndoBlockSize; offset += kUndoBlockSize) {
+      if (!file.saved_offsets.contains(offset)) {
+        offsets.push_back(offset);
+      }
+    }
+  }
+  must_sync_ |= !offsets.empty();
+  if (!offsets.empty() && !save_blocks(change.path, file, offsets)) {
+    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kUnsaved, change.path, change.offset));
+    file.unsaved_offset = change.offset;
+  }
+  if (change.identity != 0 && change.identity != file.identity) {
+    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kIdentity, change.path, change.identity));
+    file.identity = change.identity;
+  }
+  if (change.is_removal && !file.is_removed && file.has_existed) {
+    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kRemoval, change.path, 0));
+    file.is_removed = true;
+    must_sync_ |= (change.flags & kHasChangedContents) != 0;
+  }
+  return Ok{};
+}
+
+std::string UndoLogWriter::update_summary(FileState& file, const FileChange& change) {
+  ChangeSummary& summary = file.summary;
+  if ((change.flags & ~summary.flags & kHasChangedContents) != 0) {
+    must_sync_ |= file.has_existed || std::chrono::steady_clock::now() > sync_time_ + kCreationSyncPeriod;
+  }
+  summary.flags &= ~uint64_t{kIsBeingRestored};
+  summary.flags |= change.flags | (change.thread_id != file.thread_id ? uint64_t{kHasSeveralThreads} : 0);
+  summary.flags |= change.offset < std::min(change.end_offset, change.previous_size) ? uint64_t{kHasOverwritten} : 0;
+  summary.growth = std::min<uint64_t>(summary.growth + std::min<uint64_t>(change.growth, INT64_MAX), INT64_MAX);
+  const bool is_unobserved = (change.flags & kHasUnobservedWrites) != 0;
+  summary.time = is_unobserved ? INT64_MAX : std::max(summary.time, read_wall_time());
+  summary.previous_size = change.previous_size;
+  summary.next_size = is_unobserved                     ? 0
+                      : change.end_offset == UINT64_MAX ? std::max(change.offset, change.growth)
+                                                        : change.previous_size + change.growth;
+  // A rollback leaves a file with unsaved bytes as it is, so it needs no digest.
+  std::optional<std::vector<ContentDigest>> digests = !change.is_digested ? std::vector{change.added_digest}
+                                                      : is_unobserved || file.unsaved_offset != UINT64_MAX
+                                                          ? std::nullopt
+                                                          : digest_change(change.path, change);
+  if (!digests || digests->empty()) {
+    summary.flags |= kHasUnobservedWrites;
+    return "";
+  }
+  std::partial_sum(digests->rbegin(), digests->rend(), digests->rbegin());
+  summary.digest += digests->front();
+  if (digests->size() == 1 && digests->front() == ContentDigest()) {
+    return "";
+  }
+  return format_record(UndoRecordKind::kUnfinished, change.path, 0,
+                       {reinterpret_cast<const char*>(digests->data()), digests->size() * sizeof(ContentDigest)});
+}
+
+std::string UndoLogWriter::format_unfinished_records() const {
+  std::string records;
+  for (const auto& [thread_id, call_records] : unfinished_calls_) {
+    records += call_records;
+  }
+  return records.append(sizeof(UndoRecordHeader), '\0');
+}
+
+Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) {
+  if (changes.empty()) {
+    return true;
+  }
+  std::string unfinished_records;
+  for (const FileChange& change : changes) {
+    if (!files_.contains(change.path)) {
+      Result<FileState> state = record_origin(change);
+      FLOE_RETURN_IF_ERROR(state);
+      files_.emplace(change.path, *std::move(state));
+    }
+    FileState& file = files_.at(change.path);
+    FLOE_RETURN_IF_ERROR(record_destroyed_bytes(file, change));
+    unfinished_records += update_summary(file, change);
+  }
+  const pid_t thread_id = changes.front().thread_id;
+  std::erase_if(unfinished_calls_, [&](const auto& call) { return call.first == thread_id; });
+  if (unfinished_calls_.size() == kMaxUnfinishedCallCount) {
+    unfinished_calls_.pop_front();
+  }
+  unfinished_calls_.emplace_back(thread_id, std::move(unfinished_records));
+  bool is_written = write_file_range(log_.get(), log_size_, format_unfinished_records());
+  bool is_saved = true;
+  for (const FileChange& change : changes) {
+    const FileState& file = files_.at(change.path);
+    is_written &= write_file_range(log_.get(), file.record_offset, get_bytes(file.summary));
+    is_saved &= file.unsaved_offset == UINT64_MAX;
+  }
+  if (!is_written || (must_sync_ && ::fdatasync(log_.get()) != 0)) {
+    return make_system_error("cannot write an undo log in {}", directory_.native());
+  }
+  has_new_summary_ = true;
+  if (std::exchange(must_sync_, false)) {
+    sync_time_ = std::chrono::steady_clock::now();
+  }
+  return is_saved;
+}
+
+}  // namespace floe

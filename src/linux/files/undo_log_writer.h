@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <span>
+
+#include "base/duration.h"
+#include "linux/files/undo_log.h"
+
+namespace floe {
+
+enum class UndoRecordKind : uint32_t;
+
+/// A change that is about to be made to whatever is at a path.
+struct FileChange {
+  /// Canonical, except for its last component.
+  std::string path;
+  /// The bytes that are written or removed. UINT64_MAX stands for the end of the file.
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+  uint64_t growth = 0;
+  uint64_t previous_size = 0;
+  bool is_removal = false;
+  /// Of the file that is at the path after the change, or 0.
+  uint64_t identity = 0;
+  uint64_t flags = kHasChangedContents;
+  /// Reads the bytes that a write puts into the range. Without it, the range gets bytes with `added_digest`.
+  ByteReader read_new_bytes;
+  ContentDigest added_digest;
+  /// If false, `added_digest` is the whole change of the digest, and the range is only saved.
+  bool is_digested = true;
+  pid_t thread_id = 0;
+};
+
+/// Writes one log, which it creates at the first change. For one thread. Its calls block.
+class UndoLogWriter {
+ public:
+  /// Bytes beyond these limits are not saved, so a rollback leaves their file as it is.
+  struct Limits {
+    uint64_t file_bytes = uint64_t{256} << 20;
+    uint64_t log_bytes = uint64_t{1} << 30;
+  };
+
+  UndoLogWriter(std::filesystem::path directory, FileVersion version, Limits limits)
+      : directory_(std::move(directory)), version_(version), limits_(limits) {}
+  UndoLogWriter(const UndoLogWriter&) = delete;
+  UndoLogWriter& operator=(const UndoLogWriter&) = delete;
+  /// Marks the log as closed.
+  ~UndoLogWriter();
+
+  FileVersion get_version() const { return version_; }
+  /// Call it before a system call makes `changes`. Returns whether every byte that they destroy was saved. Fails if the
+  /// log cannot tell a rollback even that.
+  Result<bool> record_changes(std::span<const FileChange> changes);
+  Result<bool> record_change(const FileChange& change) { return record_changes({&change, 1}); }
+  /// Starts to write the summaries to the disk or the file server, so that they survive this machine's crash.
+  void start_writeback();
+
+ private:
+  struct FileState {
+    uint64_t original_size = 0;
+    bool has_existed = false;
+    ChangeSummary summary;
+    /// The offset of the file's first record.
+    uint64_t record_offset = 0;
+    uint64_t identity = 0;
+    /// Of the first change.
+    pid_t thread_id = 0;
+    bool is_removed = false;
+    uint64_t unsaved_offset = UINT64_MAX;
+    std::set<uint64_t> saved_offsets;
+  };
+
+  Result<> create_log();
+  Result<FileState> record_origin(const FileChange& change);
+  Result<> record_destroyed_bytes(FileState& file, const FileChange& change);
+  /// Saves the blocks at `offsets`, which are ascending.
+  Result<> save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets);
+  /// Returns the kUnfinished record of `change`, if it needs one.
+  std::string update_summary(FileState& file, const FileChange& change);
+  /// They end in an invalid header, which hides older ones.
+  std::string format_unfinished_records() const;
+  Result<> append_record(UndoRecordKind kind, const std::string& path, uint64_t value, std::string_view data = {});
+
+  const std::filesystem::path directory_;
+  const FileVersion version_;
+  const Limits limits_;
+  FileDescriptor log_;
+  uint64_t log_size_ = 0;
+  uint64_t log_device_ = 0;
+  bool must_sync_ = false;
+  bool has_new_summary_ = false;
+  TimePoint sync_time_;
+  std::map<std::string, FileState> files_;
+  /// The kUnfinished records of the last call of each thread, the oldest first.
+  std::deque<std::pair<pid_t, std::string>> unfinished_calls_;
+};
+
+}  // namespace floe
