@@ -170,7 +170,7 @@ def test_convention_does_not_change_the_result(tmp_path: Path, expected_digest: 
 def test_stress_gives_the_result_of_the_equivalent_wind(tmp_path: Path, expected_digest: str) -> None:
     speed = np.hypot(*WINDS.variables.values())
     stress = WINDS.map_values(lambda values: 1.22 * 1.3e-3 * speed * values, attributes={"units": "Pa"}, data_type="f8")
-    assert get_digest(run_model(tmp_path, winds=stress)) == expected_digest
+    assert get_digest(run_model(tmp_path, winds=stress, stress_positive="down")) == expected_digest
 
 
 def test_wind_components_in_two_files(tmp_path, expected_digest):
@@ -291,7 +291,7 @@ def test_classic_file_without_its_last_byte_is_refused(tmp_path, expected_digest
 
 
 def test_upward_stress_has_the_opposite_sign(tmp_path):
-    downward = WINDS.map_values(lambda values: (values + 0.5) / 64, attributes={"units": "Pa"})
+    downward = WINDS.map_values(lambda values: (values + 0.5) / 64, attributes={"units": "Pa", "positive": "down"})
     upward = downward.map_values(np.negative, attributes={"units": "Pa", "positive": "up"})
     assert get_digest(run_model(tmp_path, winds=upward)) == get_digest(run_model(tmp_path, winds=downward))
 
@@ -309,6 +309,16 @@ def test_unmarked_stress_on_the_air_is_refused(tmp_path, has_wind):
     assert get_digest(run_model(tmp_path, winds=named)) == expected_digest
 
 
+@pytest.mark.parametrize("south, north", [(26, 39), (0, 26)], ids=["outside both belts", "monsoon"])
+def test_unmarked_regional_stress_is_refused(tmp_path, south, north):
+    latitudes = np.linspace(south, north, 8)
+    on_air = np.full((len(latitudes), len(LONGITUDES)), -0.1)
+    winds = InputFile({"TAUX": on_air, "TAUY": 0 * on_air}, {"units": "Pa"}, latitudes=latitudes)
+    result = run_model(tmp_path, winds=winds)
+    assert result.returncode == 1 and "set --stress-positive up" in result.stderr
+    assert run_model(tmp_path, winds=winds, stress_positive="up").returncode == 0
+
+
 @pytest.mark.parametrize("units, exit_code", [("degrees", 0), ("DEGREES", 0), ("degs", 0), ("degrees_sud", 1),
                                               ("degrees (south positive)", 1)])
 def test_degrees_in_an_unknown_direction_are_refused(tmp_path, expected_digest, units, exit_code):
@@ -320,7 +330,8 @@ def test_degrees_in_an_unknown_direction_are_refused(tmp_path, expected_digest, 
 
 
 def test_stress_is_preferred_to_variables_that_may_be_currents(tmp_path):
-    stress = InputFile({"taux": WINDS.variables["u10"] / 64, "tauy": WINDS.variables["v10"] / 64}, {"units": "Pa"})
+    stress = InputFile({"taux": WINDS.variables["u10"] / 64, "tauy": WINDS.variables["v10"] / 64},
+                       {"units": "Pa", "positive": "down"})
     expected_digest = get_digest(run_model(tmp_path, winds=stress))
     with netCDF4.Dataset(tmp_path / "winds.nc", "a") as dataset:
         for name in "uv":

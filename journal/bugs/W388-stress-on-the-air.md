@@ -6,9 +6,8 @@ State: fixed
 
 **Cause.** `TAUX` without a `positive` attribute was taken as the stress on the sea.
 
-**Fix.** An unmarked stress that opposes the file's own wind, or else the trade winds and westerlies, is refused until `--stress-positive` gives its sign.
-Refusing every unmarked stress would have refused most ocean climatologies.
+**Fix.** An unmarked stress is refused until `--stress-positive` gives its sign, unless it follows the file's own wind, or both the trade winds and the westerlies.
+Refusing every unmarked stress would have refused most ocean climatologies. The first fix refused only a stress that opposed that evidence, so a
+regional file without any passed, and so did the stress on the air in a monsoon.
 
-**Limit.** A regional file with no wind, outside the latitudes of 5 to 25 and 40 to 60 degrees, gives no evidence.
-
-**Test.** `test_unmarked_stress_on_the_air_is_refused`.
+**Tests.** `test_unmarked_stress_on_the_air_is_refused` and `test_unmarked_regional_stress_is_refused`.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
 #include <cmath>
 #include <complex>
 
@@ -109,8 +110,9 @@ double measure_agreement(const std::vector<VectorMean>& stress, auto get_wind) {
   return magnitude > 0 ? sum / magnitude : 0;
 }
 
-/// Atmosphere models write the stress on the air under the same names, and without a sign in the metadata. Fails if
-/// `stress` opposes the file's own wind or, if that is absent or inconclusive, the trade winds and the westerlies.
+/// Atmosphere models write the stress on the air under the same names, and without a sign in the metadata. Fails unless
+/// `stress` follows the file's own wind or, if that is absent or inconclusive, both the trade winds and the westerlies.
+/// One of those belts is no evidence, since a monsoon reverses it.
 Result<> check_stress_direction(const GriddedVariable& eastward, const std::vector<VectorMean>& stress) {
   constexpr double kMinAgreement = 0.5;
   const InputFile& file = eastward.get_file();
@@ -123,18 +125,19 @@ Result<> check_stress_direction(const GriddedVariable& eastward, const std::vect
   }
   if (std::abs(agreement) < kMinAgreement) {
     const size_t column_count = eastward.get_longitudes().coordinates.size();
-    agreement = measure_agreement(stress, [&](size_t index) {
-      const double latitude = std::abs(eastward.get_latitudes().coordinates[index / column_count]);
-      if (latitude >= 5 && latitude <= 25) {
-        return -1.0;
-      }
-      return latitude >= 40 && latitude <= 60 ? 1.0 : 0.0;
-    });
+    const auto measure_belt = [&](double min_latitude, double max_latitude, double eastward_wind) {
+      return measure_agreement(stress, [&](size_t index) {
+        const double latitude = std::abs(eastward.get_latitudes().coordinates[index / column_count]);
+        return latitude >= min_latitude && latitude <= max_latitude ? eastward_wind : 0.0;
+      });
+    };
+    agreement = std::min(measure_belt(5, 25, -1), measure_belt(40, 60, 1));
   }
-  if (agreement < -kMinAgreement) {
+  const auto is_zero = [](const VectorMean& mean) { return mean.sum == Vector(); };
+  if (agreement < kMinAgreement && !std::ranges::all_of(stress, is_zero)) {
     return file.make_file_error(
-        "variable {} opposes the winds; set --stress-positive up if it is the stress on the air, or down if it is that "
-        "on the sea",
+        "variable {} has no attribute `positive`, and does not follow known winds; set --stress-positive up if it is "
+        "the stress on the air, or down if it is that on the sea",
         eastward.get_name());
   }
   return Ok{};
