@@ -1,11 +1,14 @@
-// Makes the allocations of a node's libraries, such as OpenSSL and glibc, wait for memory as `new` does. These
+// Makes the allocations of a node's libraries, such as OpenSSL, glibc and Asio, wait for memory as `new` does. These
 // functions replace those of the whole program, so only `floe` links this file. They forward to the next allocator,
 // which may be that of LD_PRELOAD, and so need no `free` of their own.
 #include <dlfcn.h>
+#include <sys/epoll.h>
 
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <new>
+#include <thread>
 
 #include "base/memory_shortage.h"
 
@@ -38,4 +41,16 @@ extern "C" void* calloc(size_t nmemb, size_t size) noexcept {
 
 extern "C" void* realloc(void* ptr, size_t size) noexcept {
   return allocate_block<realloc>("realloc", size == 0, ptr, size);
+}
+
+// Asio throws if it cannot register a descriptor. ENOSPC is the account's limit on that memory, `max_user_watches`.
+extern "C" int epoll_ctl(int epfd, int op, int fd, epoll_event* event) noexcept {
+  static const auto next_function = reinterpret_cast<decltype(&epoll_ctl)>(::dlsym(RTLD_NEXT, "epoll_ctl"));
+  while (next_function(epfd, op, fd, event) != 0) {
+    if ((errno != ENOMEM && errno != ENOSPC) || std::get_new_handler() == nullptr) {
+      return -1;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return 0;
 }
