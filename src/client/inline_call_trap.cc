@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -41,6 +42,10 @@ constexpr size_t kMaxFilterSegmentCount = 256;
 
 /// The vectored calls in which the kernel can pin frames and write to them. A filter cannot read their vectors.
 constexpr auto kVectoredReadNumbers = std::to_array<uint16_t>({SYS_readv, SYS_preadv, SYS_preadv2});
+
+/// The other calls that can destroy frames, write to pinned ones, or start a thread without a lease timer.
+constexpr auto kUnsafeCallNumbers = std::to_array<uint16_t>(
+    {SYS_madvise, SYS_mremap, SYS_remap_file_pages, SYS_read, SYS_pread64, SYS_io_submit, SYS_clone});
 
 constexpr auto kLockWaitFunctions =
     std::to_array<std::string_view>({"sem_wait", "sem_timedwait", "sem_clockwait", "pthread_mutex_lock",
@@ -203,21 +208,42 @@ void collect_traits(const dl_phdr_info& object, ProgramTraits& traits) {
   }
 }
 
-/// Searches only code that opens regions. The runtimes of Go and the sanitizers make these calls for their own memory,
-/// and with SIGSYS blocked.
+/// Returns the code around each byte sequence of `segment` that may be a system call instruction, so that the searches
+/// for several numbers read the segment once.
+std::vector<std::string_view> list_call_sites(const CodeSegment& segment) {
+  constexpr size_t kPrecedingSize = 264;
+  constexpr size_t kFollowingSize = 2;
+  const std::string_view code(reinterpret_cast<const char*>(segment.start), segment.size);
+  std::vector<std::string_view> sites;
+  for (const uintptr_t address : list_call_return_addresses(code, SIZE_MAX)) {
+    const size_t preceding_size = std::min(address - segment.start, kPrecedingSize);
+    sites.push_back(code.substr(address - segment.start - preceding_size, preceding_size + kFollowingSize));
+  }
+  return sites;
+}
+
+/// The runtimes of Go and the sanitizers make these calls for their own memory, and with SIGSYS blocked. So does the
+/// dynamic loader.
 void find_direct_calls(const dl_phdr_info& object, const CodeSegment& segment, SegmentSearch& search) {
+  const std::vector<std::string_view> sites = list_call_sites(segment);
+  search.has_unsafe_calls |=
+      std::ranges::any_of(sites, [](std::string_view site) { return has_inline_call(site, SYS_io_uring_enter); });
   const std::string_view names = get_symbol_names(object);
-  if (!opens_regions(names) || is_floe_library(object) || search.traits.has_go_runtime ||
+  if (!std::ranges::any_of(sites, has_any_call) || is_floe_library(object) ||
+      std::string_view(object.dlpi_name).ends_with(LD_SO) || search.traits.has_go_runtime ||
       names.find("__sanitizer_") != std::string_view::npos) {
     return;
   }
   const auto has_call = [&](uint16_t number) {
-    return has_direct_call({reinterpret_cast<const char*>(segment.start), segment.size}, number);
+    return std::ranges::any_of(sites, [&](std::string_view site) { return has_direct_call(site, number); });
   };
-  // The number of a call may be computed, so any call can be madvise or a vectored read.
-  if (has_any_call({reinterpret_cast<const char*>(segment.start), segment.size})) {
+  // The number of a call may be computed, so any call can be madvise or a vectored read. Most large libraries have
+  // bytes that look like a call, so only code that opens regions gets no_new_privs for those.
+  if (opens_regions(names) || std::ranges::any_of(kVectoredReadNumbers, has_call)) {
     search.has_unsafe_calls = true;
     search.vectored_read_segments.push_back(segment);
+  } else if (std::ranges::any_of(kUnsafeCallNumbers, has_call)) {
+    search.has_unsafe_calls = true;
   }
   if (has_call(SYS_rt_sigprocmask) && !has_call(SYS_rt_sigaction)) {
     search.has_unsafe_calls = true;
@@ -242,8 +268,6 @@ int collect_new_segments(dl_phdr_info* object, size_t /*size*/, void* context) {
     search.new_segments.push_back(segment);
     collect_traits(*object, search.traits);
     if ((header.p_flags & PF_R) != 0 && (!segment.is_library || segment.size <= kMaxSearchedLibrarySize)) {
-      search.has_unsafe_calls |=
-          has_inline_call({reinterpret_cast<const char*>(segment.start), segment.size}, SYS_io_uring_enter);
       find_direct_calls(*object, segment, search);
     }
   }
@@ -297,6 +321,9 @@ std::vector<sock_filter> build_filter(std::span<const CodeSegment> segments, Tra
     add_pointer_match(SYS_mremap, 0);
     add_pointer_match(SYS_remap_file_pages, 0);
     add_pointer_match(SYS_madvise, 0);
+    add_jump(BPF_JEQ, SYS_clone, 0, 2);
+    add_load(offsetof(seccomp_data, args));
+    match_indexes.push_back(add_jump(BPF_JSET, CLONE_THREAD, 0, 0));
   }
   add_return(SECCOMP_RET_ALLOW);
   for (const size_t index : match_indexes) {

@@ -13,6 +13,7 @@
 #include "base/system_error.h"
 #include "client/futex_waiters.h"
 #include "client/inline_call_trap.h"
+#include "client/machine_code.h"
 #include "client/task_suspension.h"
 #include "client/threads.h"
 
@@ -33,6 +34,8 @@ constexpr Duration kRepeatPeriod = 250ms;
 
 /// The number of threads without a timer of their own that are fenced all the same.
 constexpr size_t kSpareTimerCount = 64;
+/// The other spare timers serve threads whose own timer could not be created.
+constexpr size_t kMaxUnfencedCloneCount = kSpareTimerCount / 2;
 
 constexpr size_t kKernelSignalSetSize = 8;
 
@@ -51,7 +54,11 @@ SignalHandler library_handler = nullptr;
 struct FenceRegistry {
   const pid_t process_id = ::getpid();
   std::mutex mutex;
-  LeaseFence* fence = nullptr;
+  std::atomic<LeaseFence*> fence = nullptr;  ///< Changes under `mutex`.
+  /// The calls of `run_with_spare_timer` that have begun, that have ended, and that had ended before an `update`.
+  std::atomic<uint64_t> begun_clone_count = 0;
+  std::atomic<uint64_t> ended_clone_count = 0;
+  std::atomic<uint64_t> fenced_clone_count = 0;
 };
 
 /// Never destroyed. The child of a fork, in which the mutex may be locked, replaces it when it connects.
@@ -149,7 +156,7 @@ Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease
 LeaseFence::~LeaseFence() {
   if (FenceRegistry* const own = find_own_registry()) {
     const std::scoped_lock lock(own->mutex);
-    own->fence = own->fence == this ? nullptr : own->fence;
+    own->fence = own->fence == this ? nullptr : own->fence.load();
   }
 }
 
@@ -165,13 +172,29 @@ void LeaseFence::fence_current_thread() {
   // After a failure the thread has the spare timers, and `update` tries again.
   if (auto timer = ipc::SignalTimer::create(kFenceSignal, ::gettid())) {
     (*timer)->set(get_lease().get_expiry(), kRepeatPeriod);
-    own->fence->timers_[::gettid()] = *std::move(timer);
+    own->fence.load()->timers_[::gettid()] = *std::move(timer);
   }
+}
+
+int LeaseFence::run_with_spare_timer(absl::FunctionRef<int()> start_thread) {
+  FenceRegistry* const own = find_own_registry();
+  if (own == nullptr) {
+    return start_thread();
+  }
+  const uint64_t index = own->begun_clone_count++;
+  while (own->fence != nullptr && index >= own->fenced_clone_count + kMaxUnfencedCloneCount) {
+    const timespec period{.tv_nsec = std::chrono::nanoseconds(kMinUpdatePeriod).count()};
+    enter_kernel({SYS_nanosleep, {reinterpret_cast<long>(&period)}});
+  }
+  const int result = start_thread();
+  ++own->ended_clone_count;
+  return result;
 }
 
 Duration LeaseFence::update() {
   drop_entries_if_lapsed();
   const std::scoped_lock lock(registry.load()->mutex);
+  const uint64_t ended_clone_count = registry.load()->ended_clone_count;
   static_cast<void>(add_new_threads());  // A shortage of descriptors or timers may pass before the next call.
 
   // Once the entries are dropped, no signal is needed until a renewed lease can have lapsed.
@@ -186,6 +209,7 @@ Duration LeaseFence::update() {
       timer->set(expiry, kRepeatPeriod);
     }
   }
+  registry.load()->fenced_clone_count = ended_clone_count;
   if (wake_futex_waiters()) {
     futex_poll_end_ = now + kFutexPollDuration;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <vector>
@@ -22,9 +24,9 @@ void drop_entries(PageRun run);
 /// Every access then faults, and the node serves no fault until its lease is renewed. The rest of the process keeps
 /// running, unless it is a task (see task_suspension.h). A thread that wakes from a stop or a suspend handles a pending
 /// signal before its next instruction, so each must find one, and then cannot use a stale page first. A known thread
-/// has its own timer, and one from `pthread_create` is known before its function runs (thread_starts.h). Any other that
-/// began since the last `update` takes the signal of a spare timer, which is aimed at the whole process. No thread
-/// takes a second signal before it has dropped the entries.
+/// has its own timer, and one that the C library starts is known before its function runs (thread_starts.h). One that
+/// `clone` began since the last `update` takes the signal of a spare timer, which is aimed at the whole process. No
+/// thread takes a second signal before it has dropped the entries.
 ///
 /// The signal is one that the C library keeps for itself and removes from every signal mask, so no thread can block it.
 /// The timers fire only if the lease lapses or the process has been stopped.
@@ -36,6 +38,9 @@ class LeaseFence {
 
   /// Gives the calling thread its timer, if this process has a fence.
   static void fence_current_thread();
+  /// Waits until a spare timer is unused, and returns the result of `start_thread`. It neither locks nor allocates,
+  /// since the caller may have no thread-local storage of its own.
+  static int run_with_spare_timer(absl::FunctionRef<int()> start_thread);
 
   /// Fences new threads and follows renewals. Returns how soon to call it again. For one thread at a time.
   Duration update();

@@ -74,12 +74,25 @@ bool is_displacement(std::string_view after) {
   return after.substr(0, 2).find_first_of({"\0\xff", 2}) != std::string_view::npos;
 }
 
+/// Whether `code` stores `number` in a variable of the frame, and later loads that variable into rax.
+bool has_unoptimized_load(std::string_view code, uint16_t number) {
+  constexpr std::string_view kLoad = "\x48\x8b\x45";  // mov offset(%rbp), %rax
+  const size_t offset = code.rfind(kLoad);
+  if (offset == std::string_view::npos || offset + kLoad.size() == code.size()) {
+    return false;
+  }
+  const std::array<char, 8> store{
+      '\x48', '\xc7', '\x45', code[offset + kLoad.size()], static_cast<char>(number), static_cast<char>(number >> 8)};
+  return code.substr(0, offset).find({store.data(), store.size()}) != std::string_view::npos;
+}
+
 /// `before` and `after` surround the bytes of a system call instruction.
 bool is_direct_call(std::string_view before, std::string_view after, uint16_t number) {
   const std::array<char, 5> load{'\xb8', static_cast<char>(number), static_cast<char>(number >> 8)};  // mov to eax
   const size_t offset = before.rfind({load.data(), load.size()});
-  return offset != std::string_view::npos && !before.substr(0, offset).ends_with('\x41') &&  // That prefix selects r8d.
-         !is_displacement(after);
+  // The prefix 0x41 selects r8d.
+  const bool has_load = offset != std::string_view::npos && !before.substr(0, offset).ends_with('\x41');
+  return (has_load || has_unoptimized_load(before, number)) && !is_displacement(after);
 }
 
 /// Since glibc 2.41 the cancellation points begin with `sub $size, %rsp`. Under a breakpoint, returns the matching

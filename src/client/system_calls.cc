@@ -1,6 +1,7 @@
 #include "client/system_calls.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -19,6 +20,7 @@
 #include "client/signal_masks.h"
 #include "client/space_pointers.h"
 #include "client/synchronous_io.h"
+#include "client/thread_starts.h"
 #include "client/uninterruptible_calls.h"
 #include "ipc/userfault.h"
 
@@ -42,6 +44,8 @@ long dispatch_call(const SystemCall& call) {
     return *result;
   }
   switch (call.number) {
+    case SYS_clone:  // Nothing would give the thread a lease timer in time.
+      return (call.arguments[0] & CLONE_THREAD) != 0 ? -EPERM : enter_kernel(call);
     case SYS_futex:
       return run_futex_call(call);
     case SYS_io_submit:
@@ -214,7 +218,7 @@ Result<> redirect_io_functions() {
       return result;
     }
   }
-  return Ok{};
+  return hook_thread_start();
 }
 
 }  // namespace

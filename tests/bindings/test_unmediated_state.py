@@ -20,7 +20,7 @@ def program(installation):
 
 @pytest.mark.parametrize(
     "case", ["remove_page", "read_invalid_vector", "block_fence_signal", "block_fence_signal_in_handler",
-             "create_robust_recursive_mutex", "create_robust_mutex"]
+             "create_robust_recursive_mutex", "create_robust_mutex", "clone_thread_inline"]
 )
 def test_an_invalid_call_is_refused(cluster, program, launcher, case):
     cluster.create(1)
@@ -74,23 +74,26 @@ def test_an_inline_call_with_a_computed_number_is_trapped(cluster, installation,
     assert cluster.start_client(0, *launcher, program, case).wait(timeout=20) == 0
 
 
-@pytest.mark.xfail(reason="K15: an unprivileged process gets no filter for a library that opens no region", strict=True)
+UNSEEN_NUMBER = pytest.mark.xfail(reason="K15: the call's number is computed outside the searched code", strict=True)
+
+
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="has x86-64 assembly")
 @pytest.mark.parametrize("launcher", ["unprivileged"], indirect=True)
-def test_an_inline_call_in_another_library_is_refused(installation, shared_cluster, launcher, tmp_path):
-    (tmp_path / "calls.c").write_text("""
-        long remove_page(long address) {
-          long result = 28; /* SYS_madvise, with MADV_REMOVE. */
+@pytest.mark.parametrize("number", ["28", pytest.param("number", marks=UNSEEN_NUMBER)], ids=["constant", "computed"])
+def test_an_inline_call_in_another_library_is_refused(installation, shared_cluster, launcher, tmp_path, number):
+    (tmp_path / "calls.c").write_text(f"""
+        long remove_page(long address, long number) {{
+          long result = {number}; /* SYS_madvise, with MADV_REMOVE. */
           __asm__ volatile("syscall" : "+a"(result) : "D"(address), "S"(4096), "d"(9) : "rcx", "r11", "memory");
           return result;
-        }
+        }}
     """)
     installation.run("cc", "-shared", "-fPIC", tmp_path / "calls.c", "-o", tmp_path / "calls.so")
     source = f"""if True:
         import ctypes, errno, floe
         library = ctypes.CDLL("{tmp_path}/calls.so")
         array = floe.connect().open_array("other library", 512)
-        assert library.remove_page(ctypes.c_long(array.ctypes.data)) == -errno.EINVAL
+        assert library.remove_page(ctypes.c_long(array.ctypes.data), ctypes.c_long(28)) == -errno.EINVAL
     """
     installation.run(*launcher, installation.python, "-c", source, socket=shared_cluster.get_socket(0))
 
@@ -133,9 +136,10 @@ def test_a_thread_that_blocks_every_signal_reads_no_stale_page(cluster, program)
                              if select.select([reader.stdout], [], [], 0.2)[0]]
 
 
-def test_a_thread_has_its_lease_timer_before_its_function_runs(cluster, program):
+@pytest.mark.parametrize("case", ["start_threads", "start_thread_without_import", "clone_threads"])
+def test_a_thread_has_its_lease_timer_before_its_function_runs(cluster, program, case):
     cluster.create(1)
-    assert cluster.start_client(0, program, "start_threads").wait(timeout=100) == 0
+    assert cluster.start_client(0, program, case).wait(timeout=100) == 0
 
 
 def test_a_recursive_mutex_excludes_a_thread_with_the_same_id(cluster, program):

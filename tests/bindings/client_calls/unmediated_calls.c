@@ -1,4 +1,6 @@
 /* Calls that bypass libfloe, on the first page of region "word". Usage: PROGRAM CASE */
+#include <dlfcn.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -126,6 +128,47 @@ static void start_threads(void) {
   }
 }
 
+/* Like a library that is loaded later, dlsym bypasses this program's import table. */
+static void start_thread_without_import(void) {
+  __typeof__(&pthread_create) create = NULL;
+  *(void**)&create = dlsym(RTLD_DEFAULT, "pthread_create");
+  for (int count = 0; count < 100; ++count) {
+    pthread_t thread;
+    EXPECT(create(&thread, NULL, expect_own_timer, NULL) == 0 && pthread_join(thread, NULL) == 0);
+  }
+}
+
+static int count_thread_timers(void) {
+  char line[128];
+  int count = 0;
+  FILE* timers = fopen("/proc/self/timers", "re");
+  EXPECT(timers != NULL);
+  while (fgets(line, sizeof(line), timers) != NULL) {
+    count += strstr(line, "/tid.") != NULL;
+  }
+  EXPECT(fclose(timers) == 0);
+  return count;
+}
+
+static int wait_forever(void* argument) {
+  while (call_inline(SYS_ppoll, 0, 0, 0, 0) != 0) {
+  }
+  return argument != NULL;
+}
+
+static const int kThreadFlags = CLONE_VM | CLONE_SIGHAND | CLONE_THREAD;
+
+static void clone_threads(void) {
+  enum { kThreadCount = 160, kSpareTimerCount = 64, kStackSize = 64 << 10 };
+  static char stacks[kThreadCount][kStackSize] __attribute__((aligned(16)));
+  for (int index = 0; index < kThreadCount; ++index) {
+    EXPECT(clone(wait_forever, stacks[index] + kStackSize, kThreadFlags, NULL) > 0);
+  }
+  EXPECT(count_thread_timers() + kSpareTimerCount >= kThreadCount);
+}
+
+static void clone_thread_inline(void) { EXPECT(call_inline(SYS_clone, kThreadFlags, 0, 0, 0) == -EPERM); }
+
 static void hold_recursive_mutex(void) {
   EXPECT(initialize_recursive_mutex(PTHREAD_MUTEX_STALLED) == 0);
   EXPECT(pthread_mutex_lock((pthread_mutex_t*)word) == 0);
@@ -149,6 +192,9 @@ int main(int argument_count, char** arguments) {
                             TEST_CASE(create_robust_recursive_mutex),
                             TEST_CASE(create_robust_mutex),
                             TEST_CASE(start_threads),
+                            TEST_CASE(start_thread_without_import),
+                            TEST_CASE(clone_threads),
+                            TEST_CASE(clone_thread_inline),
                             TEST_CASE(run_child),
                             TEST_CASE(run_own_program),
                             {NULL, NULL}};
