@@ -10,7 +10,7 @@ Each other id from K1 to K55 has a file in [bugs/](bugs/README.md).
 | K4 | The only intact copy was dropped. | [H2](bugs/H2-drop-of-only-intact-copy.md) |
 | K5 | Two generations acknowledged writes. | [W4](bugs/W4-restore-without-partitioned-majority.md) |
 | K6 | Idle nodes could not be dropped. | [L7](bugs/L7-homes-undroppable-after-detach.md), [L8](bugs/L8-formation-marks-every-node.md), [L34](bugs/L34-drop-marks-new-job-home.md), [L212](bugs/L212-death-during-reassignment.md) |
-| K8 | Dirty limits were too high. | [L43](bugs/L43-one-fast-disk.md), [L45](bugs/L45-two-deaths-of-five.md), [L72](bugs/L72-hot-writers-share-holder-sets.md), [L76](bugs/L76-shared-uplink.md). Nodes on one file system now divide its probed rate (`FreezeMeetsItsDeadlineOnASharedDisk` in sim/dirty_bound_test.cc). Nodes on [partitions of one disk](../docs/dirty-bound.md#nodes-that-share-a-machine) still need a `disk_rate`. That is a known issue, with no test. |
+| K8 | Dirty limits were too high. | [L43](bugs/L43-one-fast-disk.md), [L45](bugs/L45-two-deaths-of-five.md), [L72](bugs/L72-hot-writers-share-holder-sets.md), [L76](bugs/L76-shared-uplink.md). Nodes on one file system, or on partitions or volumes of one disk, now divide its probed rate (`FreezeMeetsItsDeadlineOnASharedDisk` in sim/dirty_bound_test.cc). A guest cannot see which disk its host shares, so only a flush shows that. |
 | K11 | A cut-off node reported a thawed freeze. | [W5](bugs/W5-cut-off-node-reports-thawed-freeze.md) |
 | K13 | A restore discarded the space for an unreadable cut. | [L67](bugs/L67-restore-of-corrupt-cut.md) |
 | K25 | Writers stalled for lack of space. | [H18](bugs/H18-later-cut-never-expires.md), [H20](bugs/H20-failed-disk-stops-sweeps.md), [W22](bugs/W22-full-disk-is-protected.md). They [still stall](../docs/capacity.md#disk-space) for the space of pinned cuts, and while an unreachable node or an unreadable cut leaves unknown which stripes are in use. That loses nothing. |

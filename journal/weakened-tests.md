@@ -57,7 +57,7 @@ The other changes are stricter, move code, end an expected failure, or follow a 
 | `test_only_the_last_process_of_a_task_is_done` counts the starts. | It still requires that only the last process is done. It no longer bounds the number of starts. |
 | `view-change-alarm` waits for a reply after a retried freeze. | It requires `completed`, where it accepted a commit. It kills a former host only if the record calls it droppable, so only scripted tests check that it becomes so. |
 | `AlarmFreesTheImagesOfACheckpoint` | It waits for the images on each node. Its assertions are unchanged. |
-| `FreezeMeetsItsDeadlineOnASharedDisk` | Its disks report one file system. Partitions of one disk remain open (K8), with no test. |
+| `FreezeMeetsItsDeadlineOnASharedDisk` | Its disks report one file system, or one physical disk. |
 | `LateNodeKeepsACutThatTwoOldDisksLack` | Block images replace the lost member files, with which the nodes now wait. Its assertions are unchanged. |
 | The tests of `BoundaryDiscount`, of later xz members, of a compressed file's lock and of the count parameter of `can_lose_disks` are deleted. | So is their code. A process that a cut replaces loses its file locks, which the changelog says. |
 | `test_status_names_an_undeclared_file_after_a_restore` is deleted. | test_file_writers.py requires exact records, and test_file_rollback.py the name in the status. |

@@ -63,9 +63,17 @@ class DirtyBoundTest : public ScriptedCluster {
   uint64_t step_count_ = 0;
 };
 
+/// The parameter is whether the nodes have a partition each, instead of one file system.
+class SharedDiskTest : public DirtyBoundTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, SharedDiskTest, testing::Bool());
+
 // Each node has probed the whole rate of a disk that all of them share in a flush.
-TEST_F(DirtyBoundTest, FreezeMeetsItsDeadlineOnASharedDisk) {
-  options.world.disk.file_system_id = 1;
+TEST_P(SharedDiskTest, FreezeMeetsItsDeadlineOnASharedDisk) {
+  if (GetParam()) {
+    options.world.disk.device_ids = {1};
+  } else {
+    options.world.disk.file_system_id = 1;
+  }
   start_cluster(4 * kChunkCount * kChunkPageCount);
   start_rewriting_job(80);
   ASSERT_EQ(sum_over_nodes(&Writeback::get_written_count), 0);  // No flush has revealed the contention.

@@ -32,6 +32,16 @@ def test_overlay_on_an_unlisted_ram_disk_is_not_durable(cluster, tmp_path):
     assert "is in memory" in cluster.get_status()["unprotected_reason"]
 
 
+def test_btrfs_with_a_later_device_in_memory_is_not_durable(cluster, tmp_path):
+    script = (
+        f'{MEMORY} && truncate -s 1G "$0/image" "$0/base/image" && mkfs.btrfs -q "$0/image" && '
+        'mount -o loop "$0/image" "$1" && device=$(losetup -f --show "$0/base/image") && '
+        '{ btrfs device add $device "$1"; status=$?; losetup -d $device; [ $status = 0 ]; }'
+    )
+    create_on_image(cluster, tmp_path, script)
+    assert "is in memory" in cluster.get_status()["unprotected_reason"]
+
+
 def test_freeze_on_sectors_of_16_kib_restores(cluster, tmp_path):
     script = (
         'truncate -s 1G "$0/image" && device=$(losetup -f --show -b 16384 "$0/image") && '

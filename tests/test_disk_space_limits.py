@@ -73,10 +73,10 @@ def test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused(cluster, tmp_p
     assert "does not fit" in import_random_bytes(cluster, tmp_path, 160 << 20).stderr
 
 
-@pytest.mark.xfail(reason="L39: a virtual volume does not show the free space of its pool", strict=True)
 def test_region_that_exceeds_the_pool_of_a_virtual_volume_is_refused(cluster, tmp_path):
-    """The pool is unmounted lazily, so that the node cannot query it, like a guest whose host stores its volume."""
+    """The pool is unmounted lazily, so that the node can read its size but not its free space, as with thin LVM."""
     pool_script = 'mkdir "$0/pool" && mkfs.ext4 -qF -J size=4 "$0/pool.ext4" 128M && mount "$0/pool.ext4" "$0/pool"'
     volume_script = 'mkfs.ext4 -qF -J size=4 -N 1024 "$0/pool/image" 2G && mount -o loop "$0/pool/image" "$1"'
     create_on_image(cluster, tmp_path, f'{pool_script} && {volume_script} && umount -l "$0/pool"')
     assert "does not fit" in import_random_bytes(cluster, tmp_path, 160 << 20).stderr
+    assert "set disk_size" in cluster.get_status()["unprotected_reason"]

@@ -10,7 +10,8 @@ State: fixed
 - **Cost.** One read of the cut in each such thaw. With more than two silent nodes it is refused, where it used to begin a restore and wait. One
   commit of the record when a node's damage begins, and one when it ends.
 - **The drop.** Its plan first ignored that field. [L372](L372-migration-forgets-damage.md) replaced the field by a state that every consumer reads.
-- **Limit.** Damage that is found within a heartbeat of the process's death does not reach the record.
+- **No fix is possible** for damage that a process finds just before it dies. Storing the finding takes time, on a disk that is known to be bad or on other
+  machines. The state then equals that after a death just before the finding, and the next read or scrub finds the damage again.
 - **Tests.** `DropAllowsForDamageFoundBeforeARestart`, `ThawReadsTheFreezeAlthoughNoDamageIsKnown` and `DamageFoundAfterTheLastCutCountsAfterARestart` in sim/failed_disk_test.cc.
   `ThawThatCannotReadItsCutIsRefusedUntilTheNodesReturn` in sim/interrupted_restore_test.cc has the former scenario of
   `ThawEndsAndALaterRestoreIsNotAffected`, which now loses its nodes after the restore has begun.

@@ -6,5 +6,7 @@ State: fixed
 - **Cause.** Only the mount table's types and device names were checked.
 - **Fix.** `linux/disk/backing_store` follows overlays, partitions, loop devices and stacked devices through sysfs. On an overlay it syncs a page and asks the kernel to
   drop it: a page that stays has no other copy. An unlisted upper file system on a block device is found by its size. A loop device whose image is deleted or on no visible disk counts as memory.
-- **Not seen.** A ZFS pool or a later Btrfs device in RAM, and a virtual disk in its host's RAM.
+- **Pools.** Every device of a Btrfs counts, from sysfs. The data and log devices of a ZFS pool come from `zpool status`, which ran only as a stand-in.
+- **No fix is possible** where the machine's owner hides the layer: a virtual disk in its host's RAM answers a flush as a real disk does, and a
+  container without `zpool` cannot list its pool. Counting every such disk as volatile would leave no virtual machine protected.
 - **Tests.** tests/test_disk_layers.py, and `BackingStoreTest`.

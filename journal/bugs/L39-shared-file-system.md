@@ -17,10 +17,14 @@ different file systems of exactly one size.
 
 **Sparse images.** sysfs names the image of a loop device, so the free space below it limits the disk as a quota does.
 
-**What cannot be fixed.** A file system on a dm-thin or a virtual volume reports free blocks that the device below may lack, and
-nothing tells an unprivileged process or a guest so. When the pool runs out, its writes fail or hang, and Floe reports a failed disk.
+**Thin pools.** Only root can read the free space of a thin LVM or Stratis pool, or that below an image in another mount namespace. The pool's size
+limits the disk, and the status is `UNPROTECTED` until `disk_size` says how much the pool can provide. Writing a reserve in advance was rejected: after a snapshot
+of the volume, or on a pool that deduplicates, overwriting it needs new blocks. The LVM case ran only on a copy of its sysfs entries.
+
+**What cannot be fixed.** Nothing tells a guest that its virtual volume is thin, and other volumes can empty any pool at any time.
+The writes then fail or hang, and Floe reports a failed disk.
 
 **Tests.** `test_nodes_divide_the_free_space_of_their_file_system` in `tests/test_shared_resources.py`, and `NamesThePoolThatMountsShare`
 in `src/linux/disk/mount_table_test.cc`. ZFS was not tried on a real pool.
 `test_region_that_exceeds_the_pool_of_a_thin_volume_is_refused` in `tests/test_disk_space_limits.py` has a sparse image, and
-`test_region_that_exceeds_the_pool_of_a_virtual_volume_is_refused` is the expected failure. Images that share one file system each count all its space.
+`test_region_that_exceeds_the_pool_of_a_virtual_volume_is_refused` a hidden one. Images that share one file system each count all its space.

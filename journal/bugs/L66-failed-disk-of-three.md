@@ -28,3 +28,4 @@ With five or more nodes, two failed disks leave a majority of the controllers. `
 store nothing. If their disks work again at a power-on while the third is off, they are in the same state as after a power cut before
 the failure, from which they must start. A freeze on the third disk alone could thus be replaced by an earlier cut, so none is
 reported as completed: `NoFreezeCompletesThatAMajorityCannotRemember`. `FreezeCompletesWithoutTheMemberFilesOfAMajority` is the expected failure.
+Saving on the third disk and reporting `unknown` was rejected: it needs a leader that no majority has promised to follow, and a later power-on could fork from it.

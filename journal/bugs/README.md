@@ -156,7 +156,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L373](L373-alarm-retry-interrupts-job.md) | An alarm's retry saved a job in mid-step with 200 s left | fixed |
 | [L374](L374-freeze-interrupts-job-with-time-left.md) | A freeze interrupted a job 3 s into a deadline of 30 s | fixed |
 | [L375](L375-epoch-exhaustion.md) | A cluster stopped for good after 2^26 epochs | fixed |
-| [L376](L376-descriptor-limit.md) | A node at its descriptor limit aborted, or counted its disk as failed | partly fixed |
+| [L376](L376-descriptor-limit.md) | A node at its descriptor limit aborted, or counted its disk as failed | fixed |
 | [L377](L377-layers-in-memory.md) | Disks on an overlay in RAM counted as durable | fixed |
 | [L378](L378-buffered-records-unreported.md) | A completed freeze lacked buffered records and named no file | fixed |
 | [L379](L379-writer-without-its-disk.md) | The only node with memory could not lead without its disk | fixed |
@@ -354,12 +354,12 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
 | [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | open |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
-| [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | partly fixed |
+| [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file was permanent | fixed |
 | [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
-| [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | partly fixed |
+| [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | fixed |
 | [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | fixed |
 | [K18](K18-changed-module.md) | A job resumed with a changed library or module | fixed |
 | [K19](K19-thread-id-locks.md) | A lock that records a thread id could have two owners | fixed |

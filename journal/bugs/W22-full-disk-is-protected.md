@@ -10,7 +10,8 @@ said `PROTECTED`, and the freeze failed.
 **Fix.** The verdict asks whether the flush fits. An alarm's freeze goes without a full disk (L40). A file system with under
 64 free inodes counts as full, and the reserve file lends its inode.
 
-**Cost.** An alarm's freeze without a full third disk leaves all cuts with redundancy 1, until that disk has room.
+**Cost.** An alarm's freeze without a full third disk leaves all cuts with redundancy 1, until that disk has room. No system can avoid that: two disks with
+room cannot survive the loss of two, and the alternative is to lose the unsaved writes. The freeze reports its redundancy.
 
 **Test.** `UnequalDisks.AlarmFreezesWithoutADiskThatAnotherProgramHasFilled` in `sim/unequal_disks_test.cc`, and
 `test_freeze_needs_no_free_inode` in `tests/test_shared_resources.py`.

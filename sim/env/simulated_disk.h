@@ -17,7 +17,8 @@ struct DiskOptions {
   Duration sync_latency = 8ms;
   Duration read_latency = 0ms;  ///< The seek time of each `read`.
   uint64_t capacity = uint64_t{1} << 40;
-  uint64_t file_system_id = 0;  ///< Only reported: disks with one id share neither their space nor their rate.
+  uint64_t file_system_id = 0;       ///< Only reported: disks with one id share neither their space nor their rate.
+  std::vector<uint64_t> device_ids;  ///< Likewise.
   double write_failure_probability = 0;
   double sync_failure_probability = 0;  ///< Also of `replace_file`. A failed sync drops or tears what it covered.
   double read_failure_probability = 0;  ///< Also of `read_file`.
@@ -50,6 +51,7 @@ class SimulatedDisk : public Disk {
   Future<> replace_file(std::string name, Buffer contents) override;
   Future<Buffer> read_file(std::string name) override;
   uint64_t get_file_system_id() const override { return options_.file_system_id; }
+  std::vector<uint64_t> get_device_ids() const override { return options_.device_ids; }
   uint64_t get_free_bytes() override;
 
   /// Changes take effect for later operations.

@@ -57,6 +57,10 @@ class Disk {
   virtual uint64_t get_power_on_reserve_bytes(uint32_t /*node_count*/) { return 0; }
   /// Equal for disks that share their free bytes. 0 if no other disk can share them.
   virtual uint64_t get_file_system_id() const { return 0; }
+  /// One for each physical disk below the file system. Disks with an id in common share their rate.
+  virtual std::vector<uint64_t> get_device_ids() const { return {}; }
+  /// Whether the file system is on a thin volume, whose pool may lack the bytes of `get_free_bytes`.
+  virtual bool has_hidden_pool() const { return false; }
 
   /// Why an outage may lose even synced writes, as in memory or on a file server. Empty for a local disk.
   virtual std::string describe_durability_problem() const { return {}; }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "base/pages.h"
 #include "control/dirty_credit.h"
@@ -130,11 +131,21 @@ double get_cluster_drain_rate(const LeaderContext& context, const std::vector<No
 
 double get_credited_drain_rate(const LeaderContext& context, const std::vector<NodeId>& holders) {
   const double degraded_rate = sum_set_rates(context, holders, store::kMaxParityCount);
-  // Until batches have shown otherwise, the holders on one file system share the rate that each has probed.
+  // Until batches have shown otherwise, the holders on one file system or disk share the rate that each has probed.
+  std::map<uint64_t, int> holder_count_by_device;
+  for (const NodeId node : holders) {
+    for (const uint64_t id : context.monitor.get_report(node).device_ids) {
+      ++holder_count_by_device[id];
+    }
+  }
   double unshared_rate = 0;
   for (const NodeId node : holders) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    unshared_rate += report.disk_rate / (report.is_disk_rate_confirmed ? 1 : std::max<int>(report.sharing_count, 1));
+    int sharing_count = std::max<int>(report.sharing_count, 1);
+    for (const uint64_t id : report.device_ids) {
+      sharing_count = std::max(sharing_count, holder_count_by_device[id]);
+    }
+    unshared_rate += report.disk_rate / (report.is_disk_rate_confirmed ? 1 : sharing_count);
   }
   return std::clamp(std::min(kMaxDegradedSlowdown * degraded_rate, unshared_rate / get_amplification(holders)), 1.0,
                     get_cluster_drain_rate(context, holders));

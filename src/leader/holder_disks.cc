@@ -139,6 +139,13 @@ std::string describe_space_risk(const LeaderContext& context) {
         "the disks lack the space or the inodes for the {} that a freeze would write; node {} has room for {}",
         format_size(static_cast<uint64_t>(sum_flush_bytes(context))), fullest, format_size(get_room(fullest)));
   }
+  std::vector<NodeId> thin_holders = holders;
+  std::erase_if(thin_holders, [&](NodeId node) { return !context.monitor.get_report(node).has_unknown_free_space; });
+  if (!thin_holders.empty()) {
+    return fmt::format(
+        "the free space of the thin pool below the disk of {} is unknown; set disk_size to what the pool can provide",
+        describe_nodes(thin_holders));
+  }
   const std::vector<NodeId> excluded_nodes = subtract_nodes(list_infrastructure_nodes(context.get_record()), holders);
   if (!excluded_nodes.empty() && holders.size() <= store::kMaxParityCount) {
     return fmt::format("cuts are on only {} of the disks, for lack of disk space on {}", holders.size(),

@@ -370,6 +370,8 @@ class Node::Components : public AsyncScope {
         storage_.get_size_bytes() == options_.disk_size ? options_.disk_size : report.disk_capacity_bytes;
     report.is_migration_blocked = storage_.is_migration_blocked();
     report.file_system_id = environment_.disk.get_file_system_id();
+    report.device_ids = environment_.disk.get_device_ids();
+    report.has_unknown_free_space = options_.disk_size == 0 && environment_.disk.has_hidden_pool();
     report.sharing_count = static_cast<uint16_t>(storage_.get_sharing_count());
     report.disk_rate = storage_.get_write_rate();
     report.disk_problem = environment_.disk.describe_durability_problem();

@@ -11,16 +11,28 @@
 
 #include "base/file_descriptor.h"
 #include "base/pages.h"
+#include "linux/disk/pool_devices.h"
 
 namespace floe {
 namespace {
 
 using Path = std::filesystem::path;
 
-/// A loop device's image may be hidden by the mount of that very device.
-constexpr size_t kMaxImageCount = 8;
-
 Path get_device_directory(dev_t device) { return fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)); }
+
+uint64_t read_device_size(const Path& device) {
+  constexpr uint64_t kSectorSize = 512;
+  uint64_t sector_count = 0;
+  std::ifstream(device / "size") >> sector_count;
+  return sector_count * kSectorSize;
+}
+
+/// Whether `device` holds the data of a thin or a deduplicating pool of LVM or Stratis. Only root can read its tables.
+bool is_thin_pool_data(const Path& device) {
+  std::string name;
+  std::ifstream(device / "dm/name") >> name;
+  return name.ends_with("_tdata") || name.ends_with("_vdata") || name.ends_with("-flex-thindata");
+}
 
 /// Whether the page cache is the only copy of the files in `directory`, so that it cannot drop a synced page. An
 /// overlay passes these calls to its upper file system, which the mount table need not list.
@@ -44,15 +56,12 @@ bool is_stored_in_page_cache(const Path& directory) {
 /// Returns the block devices that hold a mounted ext4, XFS or F2FS, in any mount namespace, which may have `size`
 /// bytes.
 std::vector<Path> list_mounted_devices(uint64_t size) {
-  constexpr uint64_t kSectorSize = 512;
   std::vector<Path> devices;
   std::error_code ignored;
   for (const char* type : {"ext4", "xfs", "f2fs"}) {
     for (const auto& entry : std::filesystem::directory_iterator(Path("/sys/fs") / type, ignored)) {
       const Path device = "/sys/class/block" / entry.path().filename();
-      uint64_t sector_count = 0;
-      std::ifstream(device / "size") >> sector_count;
-      if (sector_count * kSectorSize >= size && sector_count * kSectorSize / 4 * 3 <= size) {
+      if (const uint64_t device_size = read_device_size(device); device_size >= size && device_size / 4 * 3 <= size) {
         devices.push_back(device);
       }
     }
@@ -78,19 +87,25 @@ class LayerWalker {
     if (mount->type == "overlay") {
       return visit_overlay(*mount, ::access((path / ".").c_str(), F_OK) == 0 ? path : path.parent_path());
     }
-    // The files of Btrfs have no device number, and the source of a root file system may not exist.
-    if (struct stat status{}; ::stat(mount->directory.c_str(), &status) == 0 && major(status.st_dev) != 0) {
-      visit_device(get_device_directory(status.st_dev));
-    } else if (::stat(mount->source.c_str(), &status) == 0 && S_ISBLK(status.st_mode)) {
-      visit_device(get_device_directory(status.st_rdev));
+    if (mount->type == "zfs") {
+      return visit_zfs_pool(get_pool_name(*mount));
     }
+    if (std::error_code ignored; mount->type == "btrfs") {
+      for (const Path& device :
+           list_btrfs_devices(std::filesystem::is_directory(path, ignored) ? path : path.parent_path())) {
+        visit_device(device);
+      }
+    } else if (struct stat status{}; ::stat(mount->directory.c_str(), &status) == 0 && major(status.st_dev) != 0) {
+      visit_device(get_device_directory(status.st_dev));  // The source of a root file system may not exist.
+    }
+    visit_device_file(mount->source);
   }
 
   void visit_device(const Path& link) {
     std::error_code ignored;
     const Path device = std::filesystem::canonical(link, ignored);
     const std::string name = device.filename();
-    if (name.empty()) {
+    if (name.empty() || !visited_names_.insert(device).second) {
       return;
     }
     if (std::filesystem::exists(device / "partition", ignored)) {
@@ -99,6 +114,10 @@ class LayerWalker {
       add_layer(kind, name);
     } else if (std::string image; std::getline(std::ifstream(device / "loop/backing_file"), image)) {
       visit_loop_device(name, image);
+    } else if (is_thin_pool_data(device)) {
+      add_hidden_pool(read_device_size(device));
+    } else if (const Path disk = std::filesystem::canonical(device / "device", ignored); !disk.empty()) {
+      store_.disks.insert(disk);
     }
     for (const auto& entry : std::filesystem::directory_iterator(device / "slaves", ignored)) {
       visit_device(entry.path());
@@ -106,6 +125,28 @@ class LayerWalker {
   }
 
  private:
+  /// Returns false if `path` is no block device.
+  bool visit_device_file(const Path& path) {
+    struct stat status {};
+    if (::stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode)) {
+      return false;
+    }
+    visit_device(get_device_directory(status.st_rdev));
+    return true;
+  }
+
+  void visit_zfs_pool(const std::string& pool_name) {
+    if (!visited_names_.insert(pool_name).second) {
+      return;
+    }
+    for (const Path& path : list_zfs_devices(pool_name)) {
+      // A device that is missing from /dev is no file in that devtmpfs.
+      if (!visit_device_file(path) && (!path.native().starts_with("/dev/") || path.native().starts_with("/dev/shm/"))) {
+        visit_path(path);
+      }
+    }
+  }
+
   void visit_overlay(const Mount& mount, const Path& directory) {
     if (is_stored_in_page_cache(directory)) {
       return add_layer(FileSystemKind::kMemory, "an overlay on tmpfs");
@@ -125,10 +166,10 @@ class LayerWalker {
   }
 
   void visit_loop_device(const std::string& name, const Path& image) {
-    if (store_.image_paths.size() == kMaxImageCount) {
-      return;
-    }
-    if (::access(image.c_str(), F_OK) == 0 || errno != ENOENT) {
+    if (const bool is_accessible = ::access(image.c_str(), F_OK) == 0; is_accessible || errno != ENOENT) {
+      if (!is_accessible) {
+        add_hidden_pool(UINT64_MAX);
+      }
       store_.image_paths.push_back(image);
       return visit_path(image);
     }
@@ -136,9 +177,14 @@ class LayerWalker {
     const FileDescriptor loop(::open(("/dev/" + name).c_str(), O_RDONLY | O_CLOEXEC));
     if (loop_info64 status{}; !image.native().ends_with(" (deleted)") &&
                               ::ioctl(loop.get(), LOOP_GET_STATUS64, &status) == 0 && major(status.lo_device) != 0) {
+      add_hidden_pool(read_device_size(get_device_directory(status.lo_device)));
       return visit_device(get_device_directory(status.lo_device));
     }
     add_layer(FileSystemKind::kMemory, fmt::format("{}, whose image {} is on no visible disk", name, image.native()));
+  }
+
+  void add_hidden_pool(uint64_t size) {
+    store_.hidden_pool_bytes = std::min(store_.hidden_pool_bytes.value_or(UINT64_MAX), size == 0 ? UINT64_MAX : size);
   }
 
   void add_layer(FileSystemKind kind, std::string name) {
@@ -149,6 +195,8 @@ class LayerWalker {
   }
 
   const std::vector<Mount>& mounts_;
+  /// Of devices and pools. A loop device's image may be hidden by the mount of that very device.
+  std::set<std::string> visited_names_;
   BackingStore store_;
 };
 
@@ -162,7 +210,11 @@ Result<BackingStore> find_backing_store(const Path& directory) {
   }
   const Result<std::vector<Mount>> mounts = read_mount_table();
   FLOE_RETURN_IF_ERROR(mounts);
-  LayerWalker walker(*mounts);
+  return find_path_backing_store(path, *mounts);
+}
+
+BackingStore find_path_backing_store(const Path& path, const std::vector<Mount>& mounts) {
+  LayerWalker walker(mounts);
   walker.visit_path(path);
   return walker.take_store();
 }

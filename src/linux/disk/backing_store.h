@@ -1,5 +1,8 @@
-// What stores a directory in the end, below its overlays, loop devices and device-mapper or RAID devices.
+// What stores a directory in the end, below its overlays, pools, loop devices and device-mapper or RAID devices.
 #pragma once
+
+#include <optional>
+#include <set>
 
 #include "linux/disk/mount_table.h"
 
@@ -12,10 +15,18 @@ struct BackingStore {
   std::string name;
   /// The images of the loop devices among the layers.
   std::vector<std::filesystem::path> image_paths;
+  /// The size of a thin pool among the layers whose free space this process cannot read, or UINT64_MAX if that size is
+  /// unknown too. The file system then reports free blocks that the pool may lack.
+  std::optional<uint64_t> hidden_pool_bytes;
+  /// The sysfs directories of the physical disks at the bottom. Partitions and NVMe namespaces of one disk have the
+  /// same.
+  std::set<std::filesystem::path> disks;
 };
 
 /// `directory` exists. For an overlay, this briefly creates a file in it.
 Result<BackingStore> find_backing_store(const std::filesystem::path& directory);
+/// The same for the canonical `path`, with the mount table `mounts`.
+BackingStore find_path_backing_store(const std::filesystem::path& path, const std::vector<Mount>& mounts);
 /// The same for the block device whose directory in sysfs is `device`.
 BackingStore find_device_backing_store(const std::filesystem::path& device, const std::vector<Mount>& mounts);
 

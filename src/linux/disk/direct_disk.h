@@ -45,6 +45,8 @@ class DirectDisk final : public Disk, public AsyncScope {
     return directory_->get_power_on_reserve_bytes(node_count);
   }
   uint64_t get_file_system_id() const override { return directory_->get_file_system_id(); }
+  std::vector<uint64_t> get_device_ids() const override { return directory_->get_device_ids(); }
+  bool has_hidden_pool() const override { return directory_->has_hidden_pool(); }
   std::string describe_durability_problem() const override { return directory_->describe_durability_problem(); }
   bool has_displaced_files() const override { return !directory_->describe_displaced_files().empty(); }
 

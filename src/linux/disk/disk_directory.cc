@@ -140,6 +140,12 @@ Result<> create_directories_durably(const std::filesystem::path& path) {
   return Ok{};
 }
 
+std::string read_kernel_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 }  // namespace
 
 size_t count_bytes(const std::vector<Buffer>& parts) {
@@ -302,7 +308,7 @@ Result<> DiskDirectory::check_writable(const std::string& name) const {
 }
 
 void DiskDirectory::refresh_quota() {
-  const DiskQuota quota = read_disk_quota(descriptor_, image_paths_);
+  const DiskQuota quota = read_disk_quota(descriptor_, store_);
   const std::scoped_lock lock(quota_mutex_);
   quota_ = quota;
 }
@@ -361,9 +367,9 @@ uint64_t DiskDirectory::get_power_on_reserve_bytes(uint32_t node_count) const {
 
 // A device number is unique within one running kernel, which containers share. Cloned machines have equal UUIDs.
 uint64_t DiskDirectory::compute_file_system_id() const {
-  std::string boot_id;
+  const std::string boot_id = read_kernel_boot_id();
   struct stat status {};
-  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id) || ::fstat(descriptor_.get(), &status) != 0) {
+  if (boot_id.empty() || ::fstat(descriptor_.get(), &status) != 0) {
     return 0;
   }
   const Result<std::vector<Mount>> mounts = read_mount_table();
@@ -375,6 +381,16 @@ uint64_t DiskDirectory::compute_file_system_id() const {
     pool_name = fmt::format("overlay of {} blocks", space.f_blocks);
   }
   return std::hash<std::string>()(fmt::format("{} {} {}", boot_id, pool_name.empty() ? status.st_dev : 0, pool_name));
+}
+
+std::vector<uint64_t> DiskDirectory::compute_device_ids() const {
+  std::vector<uint64_t> ids;
+  if (const std::string boot_id = read_kernel_boot_id(); !boot_id.empty()) {
+    for (const std::filesystem::path& disk : store_.disks) {
+      ids.push_back(std::hash<std::string>()(boot_id + disk.native()));
+    }
+  }
+  return ids;
 }
 
 std::string DiskDirectory::describe_durability_problem() {

@@ -28,7 +28,7 @@ class DiskDirectory {
         canonical_path_(std::filesystem::weakly_canonical(path_)),
         descriptor_(std::move(descriptor)),
         durability_problem_(describe_nonlocal_store(path_, store)),
-        image_paths_(store.image_paths) {}
+        store_(store) {}
 
   std::string get_path(const std::string& name) const { return path_ / name; }
   Result<std::vector<FileInfo>> list_files() const;
@@ -49,6 +49,8 @@ class DiskDirectory {
   uint64_t get_free_bytes() const;
   uint64_t get_power_on_reserve_bytes(uint32_t node_count) const;
   uint64_t get_file_system_id() const { return file_system_id_; }
+  const std::vector<uint64_t>& get_device_ids() const { return device_ids_; }
+  bool has_hidden_pool() const { return store_.hidden_pool_bytes.has_value(); }
   /// For a local disk it is `describe_displaced_files`.
   std::string describe_durability_problem();
   /// Notices that another process has deleted or moved an open file of a local disk, or moved or hidden the directory.
@@ -69,6 +71,7 @@ class DiskDirectory {
   DiskQuota get_quota() const;
   void refresh_existing_quota();
   uint64_t compute_file_system_id() const;
+  std::vector<uint64_t> compute_device_ids() const;
   Result<FileDescriptor> open_file(const std::string& name, int flags) const;
   Result<std::shared_ptr<OpenFile>> get_cached_file(const std::string& name, int creation_flags = 0);
   void close_file(const std::string& name);
@@ -82,7 +85,8 @@ class DiskDirectory {
   const uint64_t file_system_id_ = compute_file_system_id();
 
   const std::string durability_problem_;
-  const std::vector<std::filesystem::path> image_paths_;
+  const BackingStore store_;
+  const std::vector<uint64_t> device_ids_ = compute_device_ids();
 
   std::mutex mutex_;  // Guards the next three members.
   /// They stay open, since no name leads to them, until they are back or this process removes them.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <linux/btrfs.h>
 #include <linux/btrfs_tree.h>
 #include <linux/dqblk_xfs.h>
@@ -16,8 +15,9 @@
 
 #include <algorithm>
 #include <fstream>
-#include <span>
 #include <utility>
+
+#include "linux/disk/pool_devices.h"
 
 namespace floe {
 namespace {
@@ -59,18 +59,12 @@ void add_owner_limits(DiskQuota& quota, const FileDescriptor& directory, unsigne
 
 // Only a privileged process can list the parents of the subvolume's qgroup, so their limits are not included.
 void add_subvolume_limits(DiskQuota& quota, const FileDescriptor& directory) {
-  btrfs_ioctl_fs_info_args file_system{};
+  const std::optional<std::filesystem::path> file_system = find_btrfs_directory(directory);
   btrfs_ioctl_ino_lookup_args subvolume{.objectid = BTRFS_FIRST_FREE_OBJECTID};
-  if (::ioctl(directory.get(), BTRFS_IOC_FS_INFO, &file_system) != 0 ||
-      ::ioctl(directory.get(), BTRFS_IOC_INO_LOOKUP, &subvolume) != 0) {
+  if (!file_system || ::ioctl(directory.get(), BTRFS_IOC_INO_LOOKUP, &subvolume) != 0) {
     return;
   }
-  const auto format_id = [&](size_t offset, size_t size) {
-    return fmt::format("{:02x}", fmt::join(std::span(file_system.fsid).subspan(offset, size), ""));
-  };
-  const std::filesystem::path qgroup =
-      fmt::format("/sys/fs/btrfs/{}-{}-{}-{}-{}/qgroups/0_{}", format_id(0, 4), format_id(4, 2), format_id(6, 2),
-                  format_id(8, 2), format_id(10, 6), subvolume.treeid);
+  const std::filesystem::path qgroup = *file_system / fmt::format("qgroups/0_{}", subvolume.treeid);
   const auto read_value = [&](const std::string& name) {
     uint64_t value = 0;
     std::ifstream(qgroup / name) >> value;
@@ -98,12 +92,22 @@ void add_image_limit(DiskQuota& quota, const std::filesystem::path& image_path) 
   }
 }
 
+// The pool's other volumes are invisible, so this is only an upper bound.
+void add_pool_limit(DiskQuota& quota, const FileDescriptor& directory, uint64_t pool_bytes) {
+  if (struct statfs space{}; ::fstatfs(directory.get(), &space) == 0 && space.f_blocks * space.f_frsize > pool_bytes) {
+    add_byte_limit(quota, pool_bytes, (space.f_blocks - space.f_bfree) * space.f_frsize);
+  }
+}
+
 }  // namespace
 
-DiskQuota read_disk_quota(const FileDescriptor& directory, const std::vector<std::filesystem::path>& image_paths) {
+DiskQuota read_disk_quota(const FileDescriptor& directory, const BackingStore& store) {
   DiskQuota quota;
-  for (const std::filesystem::path& image_path : image_paths) {
+  for (const std::filesystem::path& image_path : store.image_paths) {
     add_image_limit(quota, image_path);
+  }
+  if (store.hidden_pool_bytes) {
+    add_pool_limit(quota, directory, *store.hidden_pool_bytes);
   }
   struct stat status {};
   if (is_on_btrfs(directory)) {

@@ -4,9 +4,9 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <vector>
 
 #include "base/file_descriptor.h"
+#include "linux/disk/backing_store.h"
 
 namespace floe {
 
@@ -22,8 +22,8 @@ struct DiskQuota {
 };
 
 /// Returns the quota for the files that this process creates in `directory`. It may wait for the disk.
-/// The space below the sparse ones of `image_paths`, the loop devices' images that hold `directory`, also counts.
-DiskQuota read_disk_quota(const FileDescriptor& directory, const std::vector<std::filesystem::path>& image_paths = {});
+/// The sparse images and the thin pool of `store`, which holds `directory`, also count.
+DiskQuota read_disk_quota(const FileDescriptor& directory, const BackingStore& store = {});
 
 /// Returns the bytes that both the file system and the quota leave in `directory`, or UINT64_MAX if that is unknown.
 uint64_t measure_free_bytes(const std::filesystem::path& directory);
