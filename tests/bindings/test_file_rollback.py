@@ -169,6 +169,14 @@ def test_each_restore_brings_back_the_directories_links_and_attributes_of_its_cu
         assert cluster.get_job("job")["untruncated_files"] == []
 
 
+def test_file_that_the_job_has_changed_through_a_new_link_is_named(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "input").write_text("1\n")
+    run_after_checkpoint(cluster, jobs, "os.system('ln input output; echo 2 > output')")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/input", f"{jobs.directory}/output"]
+
+
 def test_new_directory_with_a_file_of_another_program_is_kept_and_named(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     run_after_checkpoint(cluster, jobs, "os.system('mkdir output; echo 1 > output/result')")
@@ -223,9 +231,11 @@ def test_tasks_that_are_killed_in_their_writes_leave_no_file_named(cluster, jobs
     for _ in range(3):
         jobs.wait_for_progress("job")
         cluster.run("restore")
-    job = finish_job(cluster, jobs)
+    jobs.wait_for_progress("job")
+    cluster.run("pause", "job")
+    job = cluster.get_job("job")
     assert job["untruncated_files"] == []
-    assert sorted(list_records(jobs)) == sorted(80 * list(range(job["step_index"] + 1)))
+    assert sorted(list_records(jobs)) == sorted(80 * list(range(job["step_index"])))
 
 
 @pytest.mark.parametrize("setup, opening, earlier_names", [

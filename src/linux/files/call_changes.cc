@@ -30,23 +30,16 @@ void add_copied_bytes(const FileCall& call, FileChange& change) {
   };
 }
 
-/// Makes `change` put `entry` at its path.
-void add_arriving_entry(const DirectoryEntry& entry, FileChange& change) {
-  change.growth = entry.get_size();
-  change.identity = entry.get_identity();
-  if (const std::optional<ContentDigest> digest = digest_file_range(entry.file.get(), 0, entry.get_size())) {
-    change.added_digest = *digest;
-  } else {
-    change.flags |= kHasUnobservedWrites;
-  }
-}
-
 /// Adds the move of everything at and below `source_path` to `changes`, which are by path.
 void add_moves(const std::string& source_path, const std::string& target_path,
                std::map<std::string, FileChange>& changes) {
   const DirectoryEntry entry = open_directory_entry(source_path);
   changes[source_path].is_removal = true;
-  add_arriving_entry(entry, changes[target_path]);
+  changes[source_path].flags |= kHasMoved;
+  FileChange& arrival = changes[target_path];
+  arrival.growth = entry.get_size();
+  arrival.identity = entry.get_identity();
+  arrival.source_path = source_path;
   std::error_code error;
   if (S_ISDIR(entry.status.st_mode)) {
     for (fs::directory_iterator child(source_path, error), end; !error && child != end; child.increment(error)) {
@@ -168,9 +161,15 @@ std::optional<FileChange> describe_link(const FileCall& call, const std::string&
       !is_on_same_mount(source_path, follows_link ? 0 : AT_SYMLINK_NOFOLLOW, path)) {
     return std::nullopt;
   }
-  FileChange change{.path = path, .end_offset = UINT64_MAX};
-  add_arriving_entry(entry, change);
-  return change;
+  const std::optional<ContentDigest> digest = entry.get_size() <= kMaxDigestedLinkSize || entry.status.st_nlink == 0
+                                                  ? digest_file_range(entry.file.get(), 0, entry.get_size())
+                                                  : std::nullopt;
+  return FileChange{.end_offset = UINT64_MAX,
+                    .growth = entry.get_size(),
+                    .identity = entry.get_identity(),
+                    .flags = kHasChangedContents | (entry.status.st_nlink > 0 ? uint64_t{kHasLinked} : 0) |
+                             (digest ? 0 : uint64_t{kHasUnobservedWrites}),
+                    .added_digest = digest.value_or(ContentDigest())};
 }
 
 }  // namespace floe

@@ -39,8 +39,8 @@ FileDescriptor open_path(const FileDescriptor& directory, const std::string& nam
 }
 
 bool read_cached_status(const std::string& path, int flags, struct statx& status) {
-  return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE | STATX_INO | STATX_BTIME,
-                 &status) == 0;
+  return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC,
+                 STATX_TYPE | STATX_SIZE | STATX_INO | STATX_BTIME | STATX_NLINK, &status) == 0;
 }
 
 bool is_same_file(const std::string& path, const struct statx& expected) {
@@ -128,7 +128,7 @@ std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::
     state_.path_by_inode.clear();
   }
   state_.path_by_inode[status.stx_ino] = path;
-  return File{std::move(path), status.stx_mode, status.stx_size, compute_file_identity(status)};
+  return File{std::move(path), status.stx_mode, status.stx_size, compute_file_identity(status), status.stx_nlink};
 }
 
 std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
@@ -198,6 +198,9 @@ void FileCallHandler::handle_creation(const FileCall& call) {
   if (const std::optional<FileChange> change =
           is_link ? describe_link(call, file->path)
                   : FileChange{.identity = compute_entry_identity(call.type, call.link_target)}) {
+    if (const std::optional<File> source = is_link ? find_file(call.path, false) : std::nullopt) {
+      log_change(*source, {.flags = 0});
+    }
     log_change(*file, *change);
   }
 }
@@ -504,6 +507,9 @@ void FileCallHandler::log_change(const File& file, FileChange change) {
   change.path = file.path;
   change.previous_size = S_ISREG(file.mode) ? file.size : 0;
   change.identity = S_ISREG(file.mode) ? file.identity : change.identity;
+  if (S_ISREG(file.mode) && file.link_count > 1 && change.flags != 0 && !change.is_removal) {
+    change.flags |= kHasChangedOtherNames;
+  }
   log_changes({std::move(change)});
 }
 

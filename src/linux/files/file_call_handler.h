@@ -83,6 +83,7 @@ class FileCallHandler {
     mode_t mode = 0;
     uint64_t size = 0;
     uint64_t identity = 0;
+    uint32_t link_count = 0;
   };
 
   /// A file that the task opened for writing before its first step.

@@ -83,14 +83,23 @@ bool FileRestorer::check_restorable() {
       !has_original_tail(present)) {
     return false;
   }
+  const bool is_extra_name = history_.has_flag(kHasLinked) && present.status.st_nlink > 1 &&
+                             !history_.is_original_file(present.get_identity());
+  if (is_extra_name && origin_.mode == 0) {
+    return true;
+  }
   const std::optional<ContentDigest> difference = compare_contents(present);
-  if (!difference) {
-    return false;
+  if (!difference || is_extra_name) {
+    return difference.has_value();
   }
   const bool replaces_bytes =
       present.get_size() > origin_.size || (!changed_offsets_.empty() && changed_offsets_[0] < present.get_size());
-  is_in_doubt_ = replaces_bytes && !history_.explains_digest(*difference);
-  return !is_in_doubt_ || (history_.is_digest_uncertain() && !history_.was_changed_later(present.status));
+  // Another program's bytes may have moved on with the file, to a path whose digest then includes them.
+  if ((!replaces_bytes && !history_.has_flag(kHasMoved)) || history_.explains_digest(*difference)) {
+    return true;
+  }
+  is_in_doubt_ = replaces_bytes;
+  return history_.is_digest_uncertain() && !(is_in_doubt_ && history_.was_changed_later(present.status));
 }
 
 // The change time would not do, since the removal of another link to the file sets it.

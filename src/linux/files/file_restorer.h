@@ -17,7 +17,7 @@ class FileRestorer {
   const std::string& get_path() const { return path_; }
   const FileOrigin& get_origin() const { return origin_; }
   bool has_saved_blocks() const { return !blocks_.empty(); }
-  bool was_removed() const { return origin_.size > 0 && history_.has_removal(); }
+  bool was_removed() const { return (origin_.size > 0 && history_.has_removal()) || history_.has_flag(kHasMoved); }
 
   /// Whether the present file and the saved blocks together are the original file, and no other program is known to
   /// have changed what a rollback would replace.

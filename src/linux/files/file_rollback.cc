@@ -31,6 +31,33 @@ bool is_marker(const std::string& path, const FileHistory& history, const std::s
          !has_ancestor(replaced_paths, path);
 }
 
+/// Returns the names of each file that the job has linked and also changed. No name's history has all of its changes.
+std::set<std::string> find_aliased_paths(const std::map<std::string, FileHistory>& histories) {
+  struct Names {
+    std::vector<std::string> paths;
+    bool is_linked = false;
+    bool is_changed = false;
+  };
+  std::map<uint64_t, Names> names_by_identity;
+  for (const auto& [path, history] : histories) {
+    for (const HistoryEntry& entry : history.get_entries()) {
+      for (const uint64_t identity : entry.file.identities) {
+        Names& names = names_by_identity[identity];
+        names.paths.push_back(path);
+        names.is_linked |= (entry.file.summary.flags & kHasLinked) != 0;
+        names.is_changed |= (entry.file.summary.flags & kHasChangedOtherNames) != 0;
+      }
+    }
+  }
+  std::set<std::string> paths;
+  for (const auto& [identity, names] : names_by_identity) {
+    if (names.is_linked && names.is_changed && identity != compute_entry_identity(0)) {
+      paths.insert(names.paths.begin(), names.paths.end());
+    }
+  }
+  return paths;
+}
+
 /// Adds `path` to `named_paths` if `result` is kConflict. Returns any other error.
 Result<> name_conflict(const Result<>& result, const std::string& path, std::set<std::string>& named_paths) {
   if (result.has_error(ErrorCode::kConflict)) {
@@ -49,7 +76,7 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
   UndoLogWriter log(
       directories.front(), rollback.own_version,
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
-  std::set<std::string> named_paths;
+  std::set<std::string> named_paths = find_aliased_paths(*histories);
   std::set<std::string> replaced_paths;
   std::vector<FileRestorer> restorers;
   bool is_removed_file_lost = false;
@@ -58,8 +85,8 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
       continue;
     }
     FileRestorer restorer(path, history, log, rollback.must_log_changes);
-    if (rollback.is_listing_only || history.has_flag(kHasUnloggedFiles) || has_ancestor(named_paths, path) ||
-        !restorer.check_restorable()) {
+    if (rollback.is_listing_only || history.has_flag(kHasUnloggedFiles) || named_paths.contains(path) ||
+        has_ancestor(named_paths, path) || !restorer.check_restorable()) {
       named_paths.insert(path);
       is_removed_file_lost |= restorer.was_removed();
       continue;

@@ -160,6 +160,28 @@ TEST_F(FileRollbackTest, FileThatAnotherProgramHasOverwrittenInPlaceIsNamed) {
   EXPECT_EQ(read_file("swapped"), "ab23465789");
 }
 
+TEST_F(FileRollbackTest, WriteOfAnotherProgramIsKeptAfterTheJobHasRenamedItsFile) {
+  const FileVersion version = take_cut();
+  write_file("old", 0, "0123456789");
+  overwrite_file("old", 5, "x");
+  rename_file("old", "new");
+  EXPECT_EQ(roll_back(version), (Paths{get_path("new"), get_path("old")}));
+  EXPECT_EQ(read_file("new"), "01234x6789");
+}
+
+TEST_F(FileRollbackTest, NewLinkToALargeInputIsRemovedWithoutReadingIt) {
+  std::ofstream(get_path("input")) << "header";
+  fs::resize_file(get_path("input"), 5 * kMaxDigestedLinkSize);
+  const FileVersion version = take_cut();
+  const std::optional<FileChange> change = describe_link({.path = {directory, "input"}}, get_path("link"));
+  ASSERT_TRUE(change && change->added_digest == ContentDigest());
+  log_change("link", *change);
+  fs::create_hard_link(get_path("input"), get_path("link"));
+  const Result<Paths> paths = roll_back_files({}, {location, version, take_cut()});
+  EXPECT_TRUE(paths && paths->empty());
+  EXPECT_FALSE(fs::exists(get_path("link")) || fs::exists(get_path("link.floe-1")));
+}
+
 TEST_F(FileRollbackTest, WritesThatASignalHasEndedAreUndoneInEveryRollback) {
   const std::string original(20000, 'o');
   write_file("data", 0, original);

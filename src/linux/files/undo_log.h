@@ -101,7 +101,13 @@ enum ChangeFlag : uint64_t {
   /// A rollback has begun to rewrite the file. Its next change clears this.
   kIsBeingRestored = 64,
   /// The path is the working directory with a trailing slash, and stands for files that the log may lack.
-  kHasUnloggedFiles = 128
+  kHasUnloggedFiles = 128,
+  /// Bytes have been renamed to another path.
+  kHasMoved = 256,
+  /// The path has become another name of an existing file. `digest` lacks that file if it is large.
+  kHasLinked = 512,
+  /// The file had other names, which a change through this one has affected too.
+  kHasChangedOtherNames = 1024
 };
 
 /// The stored sum of the changes that a process has begun to make to a file.

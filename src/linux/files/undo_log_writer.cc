@@ -225,6 +225,26 @@ Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange
   return Ok{};
 }
 
+// The time of a rename must not grow with the size of data that the job has not written.
+FileChange UndoLogWriter::add_source_digest(FileChange change) const {
+  if (!change.source_path.empty() && change.growth > 0) {
+    const FileState& source = files_.at(change.source_path);
+    change.flags |= source.summary.flags & kHasLinked;
+    std::optional<ContentDigest> digest;
+    if (is_worth_digesting(source, change.growth)) {
+      digest = digest_file_range(open_directory_entry(change.source_path).file.get(), 0, change.growth);
+    }
+    change.added_digest = digest.value_or(ContentDigest());
+    change.flags |= digest ? 0 : uint64_t{kHasUnobservedWrites};
+  }
+  return change;
+}
+
+// A rollback leaves a file with unsaved bytes as it is.
+bool UndoLogWriter::is_worth_digesting(const FileState& file, uint64_t size) {
+  return file.unsaved_offset == UINT64_MAX && ((file.summary.flags & kHasLinked) == 0 || size <= kMaxDigestedLinkSize);
+}
+
 std::string UndoLogWriter::update_summary(FileState& file, const FileChange& change) {
   ChangeSummary& summary = file.summary;
   if ((change.flags & ~summary.flags & kHasChangedContents) != 0) {
@@ -240,9 +260,8 @@ std::string UndoLogWriter::update_summary(FileState& file, const FileChange& cha
   summary.next_size = is_unobserved                     ? 0
                       : change.end_offset == UINT64_MAX ? std::max(change.offset, change.growth)
                                                         : change.previous_size + change.growth;
-  // A rollback leaves a file with unsaved bytes as it is, so it needs no digest.
   std::optional<std::vector<ContentDigest>> digests = !change.is_digested ? std::vector{change.added_digest}
-                                                      : is_unobserved || file.unsaved_offset != UINT64_MAX
+                                                      : is_unobserved || !is_worth_digesting(file, change.previous_size)
                                                           ? std::nullopt
                                                           : digest_change(change.path, change);
   if (!digests || digests->empty()) {
@@ -277,9 +296,10 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
       FLOE_RETURN_IF_ERROR(state);
       files_.emplace(change.path, *std::move(state));
     }
-    FileState& file = files_.at(change.path);
-    FLOE_RETURN_IF_ERROR(record_destroyed_bytes(file, change));
-    unfinished_records += update_summary(file, change);
+    FLOE_RETURN_IF_ERROR(record_destroyed_bytes(files_.at(change.path), change));
+  }
+  for (const FileChange& change : changes) {
+    unfinished_records += update_summary(files_.at(change.path), add_source_digest(change));
   }
   const pid_t thread_id = changes.front().thread_id;
   std::erase_if(unfinished_calls_, [&](const auto& call) { return call.first == thread_id; });

@@ -11,6 +11,9 @@ namespace floe {
 
 enum class UndoRecordKind : uint32_t;
 
+/// A larger file is not read when a job links it, as it may do with its inputs.
+inline constexpr uint64_t kMaxDigestedLinkSize = 64 << 20;
+
 /// A change that is about to be made to whatever is at a path.
 struct FileChange {
   /// Canonical, except for its last component.
@@ -27,6 +30,8 @@ struct FileChange {
   /// Reads the bytes that a write puts into the range. Without it, the range gets bytes with `added_digest`.
   ByteReader read_new_bytes;
   ContentDigest added_digest;
+  /// The path whose file is renamed to `path`, in place of `added_digest`. The same call has a change for it.
+  std::string source_path;
   /// If false, `added_digest` is the whole change of the digest, and the range is only saved.
   bool is_digested = true;
   pid_t thread_id = 0;
@@ -76,6 +81,9 @@ class UndoLogWriter {
   Result<> record_destroyed_bytes(FileState& file, const FileChange& change);
   /// Saves the blocks at `offsets`, which are ascending.
   Result<> save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets);
+  static bool is_worth_digesting(const FileState& file, uint64_t size);
+  /// Returns `change` with the digest of the file that arrives from its `source_path`, if it has one.
+  FileChange add_source_digest(FileChange change) const;
   /// Returns the kUnfinished record of `change`, if it needs one.
   std::string update_summary(FileState& file, const FileChange& change);
   /// They end in an invalid header, which hides older ones.
