@@ -217,6 +217,22 @@ def test_restore_names_the_directory_of_a_job_that_has_set_up_io_uring(cluster, 
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/"]
 
 
+def test_tasks_that_replace_one_file_at_once_have_each_rename_logged(cluster, jobs):
+    cluster.create(2, checkpoint_interval="off")
+    step = """
+        for count in range(100):
+            with open(f"new{task.index}", "w") as file:
+                file.write("text")
+            os.replace(f"new{task.index}", "latest")
+    """
+    jobs.start_job("job", "--tasks=4", step=step)
+    cluster.run("checkpoint")
+    jobs.wait_for_progress("job")
+    cluster.run("restore")
+    jobs.wait_for_progress("job")
+    assert cluster.get_job("job")["untruncated_files"] == []
+
+
 def test_tasks_that_are_killed_in_their_writes_leave_no_file_named(cluster, jobs):
     cluster.create(2, checkpoint_interval="off")
     step = """

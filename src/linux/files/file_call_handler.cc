@@ -133,8 +133,17 @@ std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::
 
 std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
   const FileDescriptor directory(::open(path.directory.c_str(), O_PATH | O_CLOEXEC));
-  if (const FileDescriptor file = open_path(directory, path.name, follows_link ? 0 : O_NOFOLLOW)) {
-    return find_open_file(get_own_link(file));
+  // Another task may replace the file before its path has been read.
+  FileDescriptor previous_file;
+  while (FileDescriptor file = open_path(directory, path.name, follows_link ? 0 : O_NOFOLLOW)) {
+    if (previous_file && read_file_identity(file.get()) == read_file_identity(previous_file.get())) {
+      errno = ENOENT;
+      return std::nullopt;
+    }
+    if (std::optional<File> found = find_open_file(get_own_link(file))) {
+      return found;
+    }
+    previous_file = std::move(file);
   }
   if (errno != ENOENT) {
     return std::nullopt;
