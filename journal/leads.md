@@ -23,7 +23,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 
 | Area | What was seen |
 |---|---|
-| Power-on | After a power-on that reached `running`, a reader of completed writes got no answer in 40 s: 2 of 174 runs of 36616be, both on a loaded machine. It hung in `floe_open_region` or a fault. A dropped node rejoins about 150 ms after `running`. It [did not recur](large-nodes.md) in 70 loaded runs, which excludes little. |
 | Detach | The prediction of `DetachPredictionTest/6` was 2.05 times the time on one build, so that test flips with small shifts of timing. |
 | Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |

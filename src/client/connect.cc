@@ -40,7 +40,7 @@ Number get_task_variable(const char* name) {
 }
 
 Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
-  auto connection = NodeConnection::open(socket_path);
+  auto connection = NodeConnection::open_and_ping(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto client = std::make_unique<floe_client>();
   client->connection = *std::move(connection);

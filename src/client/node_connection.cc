@@ -9,6 +9,7 @@
 
 #include "client/cancellation_blocker.h"
 #include "ipc/unix_socket.h"
+#include "wire/admin.fbs.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -58,6 +59,18 @@ Result<std::unique_ptr<NodeConnection>> NodeConnection::open(const std::string& 
                       socket_path, peer.uid, ::geteuid());
   }
   return std::make_unique<NodeConnection>(*std::move(socket), socket_path);
+}
+
+Result<std::unique_ptr<NodeConnection>> NodeConnection::open_and_ping(const std::string& socket_path) {
+  constexpr Duration kPingTimeout = 30s;
+  Result<std::unique_ptr<NodeConnection>> connection = open(socket_path);
+  if (connection && std::getenv(kTaskTokenVariable) == nullptr &&
+      (*connection)->call(wire::PingRequestT{}, kPingTimeout).has_error(ErrorCode::kTimeout)) {
+    return make_error(ErrorCode::kTimeout,
+                      "process {}, which listens on {}, answered nothing for {:g} s: it is stopped, traced or hung",
+                      ipc::find_socket_listener(socket_path).value_or(0), socket_path, to_seconds(kPingTimeout));
+  }
+  return connection;
 }
 
 Result<> NodeConnection::check_not_inherited() const {

@@ -25,6 +25,10 @@ class NodeConnection {
  public:
   /// Fails with kDisconnected, naming the path and the cause, or with kConflict if the node runs as another user.
   static Result<std::unique_ptr<NodeConnection>> open(const std::string& socket_path);
+  /// The same, and fails with kTimeout if the node answers nothing for 30 s. The kernel accepts connections for a
+  /// process that is stopped, or killed and held by a debugger. A task waits without a limit, since it ends with its
+  /// node.
+  static Result<std::unique_ptr<NodeConnection>> open_and_ping(const std::string& socket_path);
 
   NodeConnection(FileDescriptor socket, std::string socket_path)
       : socket_(std::move(socket)), socket_path_(std::move(socket_path)) {}

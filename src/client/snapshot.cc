@@ -65,7 +65,7 @@ Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_i
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   socket_path = socket_path != nullptr ? socket_path : std::getenv("FLOE_SOCKET");
   FLOE_RETURN_IF_ERROR(check_not_null(socket_path, "$FLOE_SOCKET is not set, and socket_path"));
-  auto connection = NodeConnection::open(socket_path);
+  auto connection = NodeConnection::open_and_ping(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto snapshot = std::make_unique<floe_snapshot>();
   snapshot->connection = snapshot->connections.emplace_back(*std::move(connection)).get();

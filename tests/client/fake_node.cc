@@ -58,7 +58,9 @@ void FakeNode::handle_fault(PageFault fault) {
 }
 
 void FakeNode::handle_request(const Packet& request, ClientServer::ReplySink sink) {
-  if (state_.refusal_count > 0) {
+  if (wire::decode<wire::PingRequestT>(request)) {
+    sink(wire::encode(Ok{}));
+  } else if (state_.refusal_count > 0) {
     --state_.refusal_count;
     sink(wire::encode_error({ErrorCode::kUnavailable, "the node is starting"}));
   } else if (wire::decode<wire::AttachRequestT>(request)) {
