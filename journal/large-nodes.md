@@ -42,13 +42,27 @@ The first two rows, except the 113, precede the move of manifests to the compute
 showed the sort in `pack_extents`, the decoding, and the checksums of `verify_manifests`. The simulator charges nothing for those.
 It did find that freeing scattered frames run by run unpacked and packed a block for each page.
 
-## What remains
-With 32 GiB of scattered pages, the last row suggests that a restore and a deletion exceed 250 ms. That was not measured.
-- A deletion erases its entries in one turn: `LargeNode.KeepsAnsweringDuringADeletion/1` is an expected failure.
-- The end of a generation destroys the page table in one turn, and an abandoned capture visits every run.
-- A home handles one slice from each sender, however many senders there are.
+## Deletions, restores and lists of extents
+Samples of the event loop during its longest delays, with 6 GiB in every third page, showed more than the deletion:
+
+| Work in one turn | ms | Now |
+|---|---|---|
+| A sweep concatenated the extents of the page table and of the manifests | 159 | The compute pool does, as for a compaction, an export, an adoption and a publication. |
+| A deletion visited every run four times | 146 | Each group of 4,096 entries has its counts, and is removed whole. |
+| The estimate of the manifest's size reallocated its list during a restore | 80 | It only counts. The other lists reserve address space for every page. |
+| A flush summed its extents, twice | 42 | The capture keeps the sum. |
+
+Found by reading: an alarm during a deletion freed all remaining frames at once. An abandoned capture, the collection of unused stripes and
+hints, the release of a laptop's copies and the search for suspected owners visited every entry. Writeback passed every block that a
+capture of scattered pages had cleaned. The copy sets of pages with several readers were one hash table.
+
+Rejected: erasing the entries in slices. A new region can take the same addresses once an alarm has preempted the deletion, so every
+message handler and every scan would have to know of entries that no longer count.
+
+One turn still takes a step for each 64 pages of a deleted region (the sets of dirty pages), and for each 2 MiB of a directory that is reset.
+A home handles one slice from each sender, however many senders there are.
 
 ## The reader that got no answer after a power-on
-Not reproduced, and not diagnosed. On 36616be, at load averages near 100: 73 runs of the original case, and 42 runs of 6 power-ons with 12
-readers each, which start while the dropped node rejoins. In the simulator, with slices: 264 seeds of `ReaderAfterPowerOn`, which pauses
-nodes for up to 1.5 s. The original rate was 2 in 174, so 73 clean runs of that case exclude little.
+Its node had not restarted: see [H450](bugs/H450-connect-to-dead-process.md). The first guess was a race with the join that follows the
+power-on. 42 runs of 6 power-ons with 12 readers each, and 264 seeds of `ReaderAfterPowerOn`, could not find it, since they had no strace.
+Reading every wait of a connect, an open and a fault found no lost wake-up. Keeping the processes of a failed run answered it in minutes.

@@ -1,6 +1,4 @@
 // Nodes with more pages than one turn of the event loop handles.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -80,19 +78,26 @@ TEST_P(LargeNode, KeepsAnsweringDuringTheDropOfAReaderAndThenOfTheOwner) {
   expect_written_pages();
 }
 
-// With scattered pages an expected failure, for H389: the entries of a region are erased in one turn.
 TEST_P(LargeNode, KeepsAnsweringDuringADeletion) {
   start_with_writable_pages();
   call(wire::DeleteRegionRequestT{.name = "shared"});
   EXPECT_GT(get_probe_count("coherence.gradual_deletion"), 0);
-  if (GetParam() == 1) {
-    expect_short_turns();
-  } else {
-    EXPECT_NONFATAL_FAILURE(expect_short_turns(), "take_longest_turn");
-  }
+  expect_short_turns();
   for (uint64_t index = 0; index < kPageCount; ++index) {
     ASSERT_FALSE(cluster->get_machine(kNode1).mapping.get_access(get_page(index))) << "index " << index;
   }
+}
+
+TEST_P(LargeNode, KeepsAnsweringWhenAnAlarmInterruptsADeletion) {
+  options.world.mapping.yield_delay = 5ms;
+  start_with_writable_pages();
+  const Connection connection = wait_for(cluster->attach(kNode1));
+  const wire::DeleteRegionRequestT request{.name = "shared"};
+  Future<> deletion = cluster->call<Ok>(connection, request);
+  ASSERT_TRUE(wait_for_probe("coherence.gradual_deletion"));
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+  expect_short_turns();
+  EXPECT_FALSE(cluster->get_machine(kNode1).mapping.has_frame(get_page(0)));
 }
 
 TEST_P(LargeNode, CheckpointIncludesTheStoresThatPrecedeTheProtectionOfTheirPage) {
@@ -119,6 +124,7 @@ TEST_P(LargeNode, CaptureEndsWithItsStopPoint) {
   get_space(kNode1).get_access().set_stop_level(StopLevel::kRunning);
   ASSERT_TRUE(wait_for_probe("control.capture_interrupted"));
   EXPECT_FALSE(get_space(kNode1).get_writeback().has_capture());
+  expect_short_turns();
   run_for(1min);
   store(kNode1, get_page(kPageCount - 1), 7);
   expect_completed(start_cut());

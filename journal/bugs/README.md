@@ -344,7 +344,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H347](H347-shutdown-ends-output-filter.md) | After a shutdown, the file of `model \| tee log` lacks lines | fixed |
 | [H349](H349-compressed-flush-releases-lock.md) | The flush of a compressed Python file released the program's lock on it | fixed |
 | [H370](H370-stream-delays-detach.md) | The page stream of a move makes a detach miss its deadline | fixed |
-| [H389](H389-large-node-blocks.md) | A stop point blocked a node with GiB of writable pages | partly fixed |
+| [H389](H389-large-node-blocks.md) | A stop point blocked a node with GiB of writable pages | fixed |
 | [H390](H390-job-throttled-after-power-on.md) | A job stayed throttled after a power-on | fixed |
 | [H391](../links.md) | A cluster never formed if a host name had two addresses | fixed |
 | [H392](H392-flush-initializes-hdf5.md) | The flush after a step initialized HDF5 | fixed |
@@ -353,6 +353,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H395](../../CHANGELOG.md#unreleased) | The commands printed for a crashed job left all other jobs paused | fixed |
 | [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
 | [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | open |
+| [H450](H450-connect-to-dead-process.md) | `floe_connect` waited for ever for a killed node that a debugger held | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |

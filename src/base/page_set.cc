@@ -30,13 +30,38 @@ void PageSet::insert(PageRun run) {
   }
 }
 
-std::vector<PageRun> PageSet::erase(PageRun run) {
-  std::vector<PageRun> removed_runs = find_runs(run);
-  auto word = words_.lower_bound(run.first / kWordSize);
-  while (word != words_.end() && word->first * kWordSize < run.end()) {
+bool PageSet::contains_any(PageRun run) const {
+  for (auto word = words_.lower_bound(run.first / kWordSize);
+       word != words_.end() && word->first * kWordSize < run.end(); ++word) {
+    if ((word->second & get_mask(word->first, run)) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t PageSet::clear(PageRun run) {
+  const uint64_t initial_size = size_;
+  // Only the words at the two ends of `run` can keep a member.
+  auto first_empty = words_.lower_bound(run.first / kWordSize);
+  auto end_empty = first_empty;
+  for (auto word = first_empty; word != words_.end() && word->first * kWordSize < run.end(); ++word) {
     size_ -= std::popcount(word->second & get_mask(word->first, run));
     word->second &= ~get_mask(word->first, run);
-    word = word->second == 0 ? words_.erase(word) : std::next(word);
+    if (word->second == 0) {
+      end_empty = std::next(word);
+    } else if (word == first_empty) {
+      first_empty = end_empty = std::next(word);
+    }
+  }
+  words_.erase(first_empty, end_empty);
+  return initial_size - size_;
+}
+
+std::vector<PageRun> PageSet::erase(PageRun run) {
+  std::vector<PageRun> removed_runs = find_runs(run);
+  if (!removed_runs.empty()) {
+    clear(run);
   }
   return removed_runs;
 }

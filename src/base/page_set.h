@@ -13,7 +13,10 @@ class PageSet {
  public:
   uint64_t size() const { return size_; }
   bool contains(PageIndex page) const;
+  bool contains_any(PageRun run) const;
   void insert(PageRun run);
+  /// Returns the number of members that were removed. Its time does not depend on the number of their runs.
+  uint64_t clear(PageRun run);
   /// Returns the maximal runs that were removed, in ascending order.
   std::vector<PageRun> erase(PageRun run);
   /// The same for the lowest `max_count` members that are not below `min_page`.

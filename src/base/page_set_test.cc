@@ -20,6 +20,22 @@ TEST(PageSetTest, RunsMergeAndSplitAcrossWords) {
   EXPECT_FALSE(set.contains(63));
 }
 
+TEST(PageSetTest, ClearsAnyRange) {
+  for (PageIndex first = 0; first < 400; first += 31) {
+    for (uint64_t count = 0; count < 400; count += 32) {
+      PageSet pages;
+      pages.insert({10, 380});
+      const uint64_t expected_count =
+          std::clamp<uint64_t>(first + count, 10, 390) - std::clamp<uint64_t>(first, 10, 390);
+      EXPECT_EQ(pages.contains_any({first, count}), expected_count > 0);
+      EXPECT_EQ(pages.clear({first, count}), expected_count);
+      EXPECT_FALSE(pages.contains_any({first, count}));
+      EXPECT_EQ(pages.clear({0, 400}), 380 - expected_count);
+      EXPECT_EQ(pages.find_slice({0, 1000}, 0), (PageRun{0, 1000}));  // No empty word remains.
+    }
+  }
+}
+
 TEST(PageSetTest, ErasesItsLowestMembers) {
   PageSet pages;
   pages.insert({10, 100});

@@ -359,8 +359,8 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
   if (release.push_phase() != 0) {
     job->requested_pushes[reader][release.push_phase()].push_back(run);
   }
-  const auto is_free_to_write = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !Writeback::needs_space(entry);
+  const auto is_free_to_write = [this](PageIndex page, const PageEntry& entry) {
+    return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !pages_.needs_space(page, entry);
   };
   for (const PageRun part : pages_.table.find_runs(run, is_free_to_write)) {
     restore_write_access(*job, part);

@@ -30,14 +30,14 @@ void ColdPageDetector::record_write(PageRun run) {
 
 void ColdPageDetector::record_flush(PageRun run) {
   for (PageSet* pages : {&unwatched_pages_, &watched_pages_, &cold_pages_}) {
-    pages->erase(run);
+    pages->clear(run);
   }
 }
 
 void ColdPageDetector::forget(PageRun run) {
   record_flush(run);
   for (Cohort& cohort : cohorts_) {
-    cohort.unwritten_pages.erase(run);
+    cohort.unwritten_pages.clear(run);
   }
 }
 

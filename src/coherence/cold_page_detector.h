@@ -28,6 +28,9 @@ class ColdPageDetector : public AsyncScope {
   /// `run` leaves this node, or is deleted.
   void forget(PageRun run);
 
+  bool has_dirty_page(PageRun run) const {
+    return unwatched_pages_.contains_any(run) || watched_pages_.contains_any(run) || cold_pages_.contains_any(run);
+  }
   uint64_t get_cold_count() const { return cold_pages_.size(); }
   /// Removes up to `max_count` cold pages, and returns them. They are dirty and write-protected.
   std::vector<PageRun> take_cold_runs(uint64_t max_count) { return cold_pages_.erase_first(max_count); }

@@ -49,9 +49,13 @@ Future<> CopyReleaser::drop_copies_and_notify(std::vector<NodeId> nodes) {
   co_await requester_.wait_for_requests(Access::kRead);
   pages_.holds.release_all();
   const auto is_copy = [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kReader; };
-  for (const PageRun run : pages_.table.find_runs(kWholeSpace, is_copy)) {
-    cache_.drop(run);
-  }
+  LocalPages::SliceVisitor drop_copies = [&](PageRun slice) -> Result<> {
+    for (const PageRun run : pages_.table.find_runs(slice, is_copy)) {
+      cache_.drop(run);
+    }
+    return Ok{};
+  };
+  co_await pages_.for_each_slice(kWholeSpace, std::move(drop_copies));
   std::vector<Future<>> notices;
   notices.reserve(nodes.size());
   for (const NodeId node : nodes) {

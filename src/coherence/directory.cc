@@ -66,32 +66,42 @@ PageRun Directory::find_slice(PageRun range, uint64_t max_page_count) const {
 }
 
 void Directory::set_suspected_nodes(std::vector<NodeId> nodes) {
+  change_count_ += nodes != suspected_nodes_ ? 1 : 0;
   suspected_nodes_ = std::move(nodes);
   for (const auto& [requester, request] : std::exchange(deferred_requests_, {})) {
     start_transfer(requester, request);
   }
 }
 
-std::vector<NodeId> Directory::find_suspected_owners() const {
+// No transfer to a suspected node starts during the slices, and one that is open may commit in an earlier slice.
+Future<std::vector<NodeId>> Directory::find_suspected_owners() {
   absl::btree_set<NodeId> owners;
-  for (const auto& [chunk_index, chunk] : chunks_) {
-    NodeId previous_owner = NodeId::kNone;
-    for (const NodeId owner : chunk->owners) {
-      if (owner != NodeId::kNone && std::exchange(previous_owner, owner) != owner) {
-        owners.insert(owner);
-      }
-    }
-  }
   for (const auto& [first_page, transfer] : transfers_) {
     owners.insert(transfer.requester);
   }
+  LocalPages::SliceFinder find_next_slice = [this](PageRun rest) {
+    return find_slice(rest, pages_.mapping.get_slice_page_count());
+  };
+  LocalPages::SliceVisitor add_owners = [&](PageRun slice) -> Result<> {
+    for (const wire::DirectoryExtent& extent : list_extents(slice)) {
+      owners.insert(extent.owner());
+    }
+    return Ok{};
+  };
+  const uint64_t change_count = change_count_;
+  co_await pages_.for_each_slice(kWholeSpace, std::move(find_next_slice), std::move(add_owners));
+  if (change_count != change_count_) {
+    co_return make_error(ErrorCode::kConflict, "the suspected nodes or the shards of node {} have changed",
+                         messenger_.get_self());
+  }
   std::vector<NodeId> suspected_owners = suspected_nodes_;
   std::erase_if(suspected_owners, [&](NodeId node) { return !owners.contains(node); });
-  return suspected_owners;
+  co_return std::move(suspected_owners);
 }
 
 void Directory::reset(Generation generation) {
   messenger_.set_generation(generation);
+  ++change_count_;
   chunks_.clear();
   transfers_.clear();
   transfer_waiters_ = {};
@@ -103,6 +113,7 @@ void Directory::set_owner(PageRun run, NodeId owner) {
 }
 
 void Directory::erase(PageRun range) {
+  ++change_count_;
   chunks_.erase(chunks_.lower_bound(get_chunk(range.first)), chunks_.lower_bound(get_chunk(range.end())));
 }
 

@@ -16,7 +16,7 @@ namespace floe {
 ///
 /// A page that was never touched has no owner. Its first writer gets it from the home. If it is read first, the home
 /// itself becomes the owner, in one local step, so that reads never move ownership and may go on during a cut.
-class Directory {
+class Directory : public AsyncScope {
  public:
   Directory(wire::Router& router, Generation generation, LocalPages& pages);
 
@@ -29,13 +29,14 @@ class Directory {
   }
   /// Includes every chunk that `range` overlaps.
   std::vector<wire::DirectoryExtent> list_extents(PageRun range = kWholeSpace) const;
+  uint64_t get_max_extent_count() const { return chunks_.size() * kChunkPageCount; }
   /// See LocalPages::for_each_slice. A slice also has a bounded number of directory entries.
   Future<> for_each_slice(PageRun range, LocalPages::SliceVisitor visit);
 
   /// Defers the requests of `nodes` for ownership until the next call. Those of departed nodes are then discarded.
   void set_suspected_nodes(std::vector<NodeId> nodes);
   /// Returns the suspected nodes that own a page of these shards, or are being given one.
-  std::vector<NodeId> find_suspected_owners() const;
+  Future<std::vector<NodeId>> find_suspected_owners();
 
   // Only while every node is stopped.
   /// Discards every entry, transfer and request, and from now on accepts only messages of `generation`.
@@ -78,6 +79,7 @@ class Directory {
   absl::btree_map<PageIndex, Transfer> transfers_;  ///< By first page.
   PageWaiters transfer_waiters_;
   std::vector<NodeId> suspected_nodes_;
+  uint64_t change_count_ = 0;  ///< Of `suspected_nodes_`, and of the resets and erasures.
   std::vector<std::pair<NodeId, wire::OwnershipRequestT>> deferred_requests_;
 };
 

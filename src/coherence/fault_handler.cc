@@ -156,7 +156,7 @@ PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) 
   }
   const auto is_free_to_write = [this](PageIndex page) {
     const PageEntry& entry = pages_.table[page];
-    return entry.is_idle() && !entry.has_readers() && !Writeback::needs_space(entry);
+    return entry.is_idle() && !entry.has_readers() && !pages_.needs_space(page, entry);
   };
   PageIndex first = run.first;
   while (first > chunk * kChunkPageCount && is_free_to_write(first - 1)) {

@@ -18,7 +18,7 @@ FrameCache::FrameCache(Clock& clock, LocalPages& pages, Callback on_shortage)
 }
 
 void FrameCache::install(PageRun run, const Buffer& data) {
-  finish_deletions();
+  finish_deletions(run);
   if (data.empty()) {
     pages_.mapping.allocate_frames(run);
   } else {
@@ -53,45 +53,44 @@ void FrameCache::drop(PageRun range) {
   }
 }
 
-void FrameCache::begin_deletion(PageRun range) {
-  const bool is_freeing = !deleted_slices_.empty();
-  while (range.count > 0) {
-    const PageRun slice = pages_.table.find_slice(range, pages_.mapping.get_slice_page_count());
-    uint64_t count = 0;
-    pages_.table.for_each_run(
-        slice, [&count](PageRun run, const PageEntry& entry) { count += entry.is_resident ? run.count : 0; });
-    if (count > 0) {
-      deleted_slices_.push_back(slice);
-      resident_count_ -= count;
-      pages_.frames.release(count);
+void FrameCache::begin_deletion(const ErasedEntries& erased) {
+  resident_count_ -= erased.resident_count;
+  pages_.frames.release(erased.resident_count);
+  const uint64_t slice_page_count = pages_.mapping.get_slice_page_count();
+  for (const PageRun range : erased.resident_ranges) {
+    for (PageIndex page = range.first; page < range.end(); page += slice_page_count) {
+      deleted_slices_.push_back({page, std::min(slice_page_count, range.end() - page)});
     }
-    range = {slice.end(), range.count - slice.count};
   }
-  if (!is_freeing) {
+  if (!std::exchange(is_freeing_, true)) {
     free_deleted_slices().detach();
   }
 }
 
 Future<> FrameCache::free_deleted_slices() {
-  while (deleted_slices_.size() > 1) {
-    count_probe<"coherence.gradual_deletion">();
+  while (!deleted_slices_.empty()) {
     pages_.mapping.free_frames(deleted_slices_.back());
     deleted_slices_.pop_back();
-    co_await pages_.yield_turn();
+    if (!deleted_slices_.empty()) {
+      count_probe<"coherence.gradual_deletion">();
+      co_await pages_.yield_turn();
+    }
   }
-  finish_deletions();
+  is_freeing_ = false;
+  deletions_finished_.notify_all();
   co_return Ok{};
 }
 
-Future<> FrameCache::wait_for_deletions() {
-  return deleted_slices_.empty() ? Future<>(Ok{}) : deletions_finished_.wait();
-}
+Future<> FrameCache::wait_for_deletions() { return is_freeing_ ? deletions_finished_.wait() : Future<>(Ok{}); }
 
-void FrameCache::finish_deletions() {
-  for (const PageRun slice : std::exchange(deleted_slices_, {})) {
-    pages_.mapping.free_frames(slice);
-  }
-  deletions_finished_.notify_all();
+void FrameCache::finish_deletions(PageRun range) {
+  std::erase_if(deleted_slices_, [this, range](PageRun slice) {
+    const bool overlaps = slice.first < range.end() && range.first < slice.end();
+    if (overlaps) {
+      pages_.mapping.free_frames(slice);
+    }
+    return overlaps;
+  });
 }
 
 void FrameCache::record_clean(PageIndex page) {

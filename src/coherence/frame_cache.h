@@ -17,12 +17,11 @@ class FrameCache : public AsyncScope {
   void install(PageRun run, const Buffer& data);
   /// Frees the frames of the resident pages of `range`. A reader stops being one; an owner stays one.
   void drop(PageRun range);
-  /// Frees the frames of `range`, whose entries are about to be erased, one slice in each turn of the event loop.
-  /// Clients can read them until then.
-  void begin_deletion(PageRun range);
+  /// Frees the frames of deleted pages, one slice in each turn of the event loop. Clients can read them until then.
+  void begin_deletion(const ErasedEntries& erased);
   Future<> wait_for_deletions();
-  /// Frees the remaining slices at once. It must precede any new use of their pages, on any node.
-  void finish_deletions();
+  /// Frees the remaining slices that overlap `range` at once. It must precede any new use of their pages.
+  void finish_deletions(PageRun range);
 
   void record_use(PageIndex page) { blocks_.touch(PageTable::get_block(page)); }
   void record_clean(PageIndex page);
@@ -43,6 +42,7 @@ class FrameCache : public AsyncScope {
   uint64_t resident_count_ = 0;
   Timer eviction_timer_;
   std::vector<PageRun> deleted_slices_;  ///< They still have frames.
+  bool is_freeing_ = false;
   Condition deletions_finished_;
 };
 

@@ -72,13 +72,25 @@ Future<> LocalPages::for_each_slice(PageRun range, SliceFinder find_slice, Slice
 
 Future<std::vector<wire::OwnedExtent>> LocalPages::list_owned_extents() {
   std::vector<wire::OwnedExtent> extents;
-  extents.reserve(table.estimate_run_count());  // A reallocation would copy them all in one turn.
+  reserve_extents(extents);
   SliceVisitor append = [&](PageRun slice) -> Result<> {
     append_owned_extents(table, slice, extents);
     return Ok{};
   };
   co_await for_each_slice(kWholeSpace, std::move(append));
   co_return std::move(extents);
+}
+
+Future<uint64_t> LocalPages::count_owned_extents() {
+  uint64_t extent_count = 0;
+  SliceVisitor count = [&](PageRun slice) -> Result<> {
+    std::vector<wire::OwnedExtent> extents;
+    append_owned_extents(table, slice, extents);
+    extent_count += extents.size();
+    return Ok{};
+  };
+  co_await for_each_slice(kWholeSpace, std::move(count));
+  co_return extent_count;
 }
 
 Buffer LocalPages::copy_frames(PageRun run) {

@@ -44,6 +44,11 @@ struct LocalPages : AsyncScope {
     return !departed_nodes.contains(node) && !nodes_without_copies.contains(node);
   }
 
+  /// Whether making `page`, whose entry is `entry`, writable takes one page of disk space.
+  bool needs_space(PageIndex page, const PageEntry& entry) const {
+    return entry.storage != Storage::kDirty || captured_pages.contains(page);
+  }
+
   /// Withdraws write access to the pages of `range`.
   void write_protect(PageRun range);
   /// The same in slices. Each page is protected at some time before the result is ready, which is at once for one
@@ -60,12 +65,20 @@ struct LocalPages : AsyncScope {
   Future<> yield_turn() { return mapping.yield_turn(); }
   /// Returns the owned pages, each as it was at some time during the call. One that is not durable has no location.
   Future<std::vector<wire::OwnedExtent>> list_owned_extents();
+  /// Returns the size of that list.
+  Future<uint64_t> count_owned_extents();
+  /// Reserves address space for the extents of all owned pages, since a reallocation would copy them in one turn.
+  void reserve_extents(std::vector<wire::OwnedExtent>& extents) const {
+    extents.reserve(table.get_owned_count() / 8 * 9);
+  }
 
   /// Returns a copy of the frames of `run`, which is write-protected.
   Buffer copy_frames(PageRun run);
 
   PageMapping& mapping;
   PageTable table;
+  /// The dirty pages whose frames the current capture needs and has not yet copied. Only Writeback changes it.
+  PageSet captured_pages;
   PageWaiters waiters;
   HoldTable holds;
   /// Counts resident pages, pages that were requested, and copy-on-write images.

@@ -53,18 +53,20 @@ Blocker Owner::make_writable(PageRun window) {
     if (!entry.is_owned() || !entry.is_idle() || !entry.is_resident) {
       return false;
     }
-    if ((writeback_.needs_credit(entry) && credit_count == pages_.dirty.get_available()) ||
-        (Writeback::needs_space(entry) && free_space_count == 0)) {
+    const bool is_captured = pages_.captured_pages.contains(page);
+    const bool needs_space = entry.storage != Storage::kDirty || is_captured;
+    const bool needs_credit = entry.storage != Storage::kDirty || (is_captured && writeback_.do_images_take_credit());
+    if ((needs_credit && credit_count == pages_.dirty.get_available()) || (needs_space && free_space_count == 0)) {
       shortage = Blocker::kDirtyCredit;
       return false;
     }
-    if (entry.is_captured && copy_count == pages_.frames.get_available()) {
+    if (is_captured && copy_count == pages_.frames.get_available()) {
       shortage = Blocker::kFrames;
       return false;
     }
-    credit_count += writeback_.needs_credit(entry) ? 1 : 0;
-    free_space_count -= Writeback::needs_space(entry) ? 1 : 0;
-    copy_count += entry.is_captured ? 1 : 0;
+    credit_count += needs_credit ? 1 : 0;
+    free_space_count -= needs_space ? 1 : 0;
+    copy_count += is_captured ? 1 : 0;
     // An invalidation with no live reader would complete before the caller waits for it.
     remove_departed_readers(pages_, page);
     has_readers = has_readers || entry.has_readers();

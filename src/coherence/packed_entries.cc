@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/background_destruction.h"
 #include "base/check.h"
+#include "base/page_set.h"
 
 namespace floe {
 namespace {
@@ -10,6 +12,8 @@ namespace {
 /// The runs of hints may exceed a quarter of the other runs by this number.
 constexpr size_t kSpareHintCount = 4096;
 constexpr size_t kSpareStripeCount = 256;
+/// For one call of `collect_garbage`. PageTable stores far fewer between two calls.
+constexpr size_t kMaxCollectedRunCount = 65536;
 constexpr size_t kMaxStripeCount = size_t{1} << 29;
 constexpr int kPageOffsetBitCount = 16;
 
@@ -45,11 +49,9 @@ bool continues_run(const PageEntry& previous, const PageEntry& entry) {
          location.page_offset() == previous_location.page_offset() + 1;
 }
 
-size_t count_hints(const auto& runs) {
-  return std::ranges::count_if(runs, [](const auto& run) { return run.state.is_hint(); });
-}
-
 }  // namespace
+
+PackedEntries::~PackedEntries() { destroy_in_background(std::move(groups_), run_count_ * sizeof(Run)); }
 
 auto PackedEntries::find_block_runs(auto& runs, uint64_t block) {
   return std::ranges::equal_range(runs, block % kBlocksPerGroup, {},
@@ -79,19 +81,39 @@ void PackedEntries::store_block(uint64_t block, const EntryBlock& entries) {
 
 uint32_t PackedEntries::intern_stripe(const Stripe& stripe) {
   const auto [position, is_new] = index_by_stripe_.try_emplace(stripe, stripes_.size());
-  if (is_new) {
+  if (is_new && free_stripe_indexes_.empty()) {
     FLOE_CHECK(stripes_.size() < kMaxStripeCount);
     stripes_.push_back(stripe);
+    is_stripe_used_.push_back(true);
+  } else if (is_new) {
+    position->second = free_stripe_indexes_.back();
+    free_stripe_indexes_.pop_back();
+    stripes_[position->second] = stripe;
   }
+  is_stripe_used_[position->second] = true;
   return position->second;
 }
 
+void PackedEntries::count_run(Group& group, const Run& run, int sign) {
+  const int page_count = sign * static_cast<int>(run.count);
+  group.owned_count += run.state.is_owned() ? page_count : 0;
+  group.resident_count += run.state.is_resident ? page_count : 0;
+  group.dirty_count += run.state.storage == Storage::kDirty ? page_count : 0;
+  group.hint_count += run.state.is_hint() ? sign : 0;
+  hint_count_ += run.state.is_hint() ? sign : 0;
+  run_count_ += sign;
+}
+
 void PackedEntries::replace_runs(uint64_t block, std::span<const Run> runs) {
-  const auto group = runs_by_group_.try_emplace(block / kBlocksPerGroup).first;
-  Runs& group_runs = group->second;
+  const auto group = groups_.try_emplace(block / kBlocksPerGroup).first;
+  Runs& group_runs = group->second.runs;
   const auto old_runs = find_block_runs(group_runs, block);
-  run_count_ = run_count_ - old_runs.size() + runs.size();
-  hint_count_ = hint_count_ - count_hints(old_runs) + count_hints(runs);
+  for (const Run& run : old_runs) {
+    count_run(group->second, run, -1);
+  }
+  for (const Run& run : runs) {
+    count_run(group->second, run, 1);
+  }
   if (runs.size() == old_runs.size()) {
     std::ranges::copy(runs, old_runs.begin());
   } else {
@@ -103,16 +125,16 @@ void PackedEntries::replace_runs(uint64_t block, std::span<const Run> runs) {
     group_runs = std::move(new_runs);
   }
   if (group_runs.empty()) {
-    runs_by_group_.erase(group);
+    groups_.erase(group);
   }
 }
 
 void PackedEntries::load_block(uint64_t block, EntryBlock& entries) const {
-  const auto group = runs_by_group_.find(block / kBlocksPerGroup);
-  if (group == runs_by_group_.end()) {
+  const auto group = groups_.find(block / kBlocksPerGroup);
+  if (group == groups_.end()) {
     return;
   }
-  for (const Run& run : find_block_runs(group->second, block)) {
+  for (const Run& run : find_block_runs(group->second.runs, block)) {
     const auto [stripe, placement_group, page_count] = has_location(run.state) ? stripes_[run.stripe_index] : Stripe();
     for (size_t index = 0; index < run.count; ++index) {
       PageEntry& entry = entries[run.first % kBlockSize + index];
@@ -125,25 +147,57 @@ void PackedEntries::load_block(uint64_t block, EntryBlock& entries) const {
   }
 }
 
-void PackedEntries::erase(PageRun range) {
-  for (auto group = runs_by_group_.lower_bound(range.first / kGroupPageCount);
-       group != runs_by_group_.end() && group->first * kGroupPageCount < range.end();) {
-    Runs& runs = group->second;
-    run_count_ -= std::erase_if(runs, [&, group_page = group->first * kGroupPageCount](const Run& run) {
-      const bool is_erased = range.contains(group_page + run.first);
-      hint_count_ -= is_erased && run.state.is_hint() ? 1 : 0;
-      return is_erased;
-    });
-    runs.shrink_to_fit();
-    group = runs.empty() ? runs_by_group_.erase(group) : std::next(group);
+PackedEntries::Groups::iterator PackedEntries::erase_runs(Groups::iterator group,
+                                                          absl::FunctionRef<bool(const Run&)> predicate) {
+  Runs& runs = group->second.runs;
+  std::erase_if(runs, [&](const Run& run) {
+    const bool is_erased = predicate(run);
+    count_run(group->second, run, is_erased ? -1 : 0);
+    return is_erased;
+  });
+  runs.shrink_to_fit();
+  return runs.empty() ? groups_.erase(group) : std::next(group);
+}
+
+ErasedEntries PackedEntries::erase(PageRun range) {
+  ErasedEntries erased;
+  std::vector<Runs> unused_runs;
+  const size_t initial_run_count = run_count_;
+  for (auto group = groups_.lower_bound(range.first / kGroupPageCount);
+       group != groups_.end() && group->first * kGroupPageCount < range.end();) {
+    const PageIndex group_page = group->first * kGroupPageCount;
+    const PageIndex first = std::max(range.first, group_page);
+    const PageRun pages{first, std::min(range.end(), group_page + kGroupPageCount) - first};
+    const uint64_t initial_resident_count = erased.resident_count;
+    if (pages.count == kGroupPageCount) {
+      erased.owned_count += group->second.owned_count;
+      erased.resident_count += group->second.resident_count;
+      erased.dirty_count += group->second.dirty_count;
+      hint_count_ -= group->second.hint_count;
+      run_count_ -= unused_runs.emplace_back(std::move(group->second.runs)).size();
+      group = groups_.erase(group);
+    } else {
+      group = erase_runs(group, [&](const Run& run) {
+        const uint64_t page_count = pages.contains(group_page + run.first) ? run.count : 0;
+        erased.owned_count += run.state.is_owned() ? page_count : 0;
+        erased.resident_count += run.state.is_resident ? page_count : 0;
+        erased.dirty_count += run.state.storage == Storage::kDirty ? page_count : 0;
+        return page_count > 0;
+      });
+    }
+    if (erased.resident_count > initial_resident_count) {
+      append_run(erased.resident_ranges, pages);
+    }
   }
+  destroy_in_background(std::move(unused_runs), (initial_run_count - run_count_) * sizeof(Run));
+  return erased;
 }
 
 std::optional<uint64_t> PackedEntries::find_block(uint64_t first_block) const {
-  for (auto group = runs_by_group_.lower_bound(first_block / kBlocksPerGroup); group != runs_by_group_.end(); ++group) {
+  for (auto group = groups_.lower_bound(first_block / kBlocksPerGroup); group != groups_.end(); ++group) {
     const uint64_t group_block = group->first * kBlocksPerGroup;
-    const auto run = find_block_runs(group->second, std::max(first_block, group_block)).begin();
-    if (run != group->second.end()) {
+    const auto run = find_block_runs(group->second.runs, std::max(first_block, group_block)).begin();
+    if (run != group->second.runs.end()) {
       return group_block + run->first / kBlockSize;
     }
   }
@@ -151,10 +205,10 @@ std::optional<uint64_t> PackedEntries::find_block(uint64_t first_block) const {
 }
 
 void PackedEntries::for_each_run(PageRun range, absl::FunctionRef<void(PageRun, PageEntry&)> visit) {
-  for (auto group = runs_by_group_.lower_bound(range.first / kGroupPageCount);
-       group != runs_by_group_.end() && group->first * kGroupPageCount < range.end(); ++group) {
+  for (auto group = groups_.lower_bound(range.first / kGroupPageCount);
+       group != groups_.end() && group->first * kGroupPageCount < range.end(); ++group) {
     const PageIndex group_page = group->first * kGroupPageCount;
-    Runs& runs = group->second;
+    Runs& runs = group->second.runs;
     for (auto run = find_block_runs(runs, std::max(range.first, group_page) / kBlockSize).begin();
          run != runs.end() && group_page + run->first < range.end(); ++run) {
       PageEntry entry{run->state, {}};
@@ -164,42 +218,52 @@ void PackedEntries::for_each_run(PageRun range, absl::FunctionRef<void(PageRun, 
         entry.location = decode_location(entry.storage, {stripe, placement_group, page_count, page_offset});
       }
       visit({group_page + run->first, run->count}, entry);
-      hint_count_ = hint_count_ - (run->state.is_hint() ? 1 : 0) + (entry.is_hint() ? 1 : 0);
-      run->state = entry;
-    }
-  }
-}
-
-void PackedEntries::collect_garbage() {
-  if (hint_count_ > kSpareHintCount + (run_count_ - hint_count_) / 4) {
-    discard_hints();
-  }
-  if (stripes_.size() > kSpareStripeCount + 2 * used_stripe_count_) {
-    discard_unused_stripes();
-  }
-}
-
-// Discarding them all needs no record of their use, and one that is needed again costs one hop through the home.
-void PackedEntries::discard_hints() {
-  for (auto& [group, runs] : runs_by_group_) {
-    std::erase_if(runs, [](const Run& run) { return run.state.is_hint(); });
-    runs.shrink_to_fit();
-  }
-  absl::erase_if(runs_by_group_, [](const auto& group) { return group.second.empty(); });
-  run_count_ -= std::exchange(hint_count_, 0);
-}
-
-void PackedEntries::discard_unused_stripes() {
-  const std::vector<Stripe> old_stripes = std::exchange(stripes_, {});
-  index_by_stripe_ = {};
-  for (auto& [group, runs] : runs_by_group_) {
-    for (Run& run : runs) {
-      if (has_location(run.state)) {
-        run.stripe_index = intern_stripe(old_stripes[run.stripe_index]);
+      if (entry != run->state) {
+        count_run(group->second, *run, -1);
+        run->state = entry;
+        count_run(group->second, *run, 1);
       }
     }
   }
-  used_stripe_count_ = stripes_.size();
+}
+
+// Discarding all hints needs no record of their use, and one that is needed again costs one hop through the home.
+void PackedEntries::collect_garbage() {
+  if (!collection_) {
+    const bool has_many_hints = hint_count_ > kSpareHintCount + (run_count_ - hint_count_) / 4;
+    if (!has_many_hints && index_by_stripe_.size() <= kSpareStripeCount + 2 * used_stripe_count_) {
+      return;
+    }
+    collection_ = Collection{.discards_hints = has_many_hints};
+    is_stripe_used_.assign(stripes_.size(), false);
+  }
+  auto group = groups_.lower_bound(collection_->next_group);
+  for (size_t run_count = 0; group != groups_.end() && run_count < kMaxCollectedRunCount;) {
+    run_count += group->second.runs.size();
+    group = erase_runs(group, [this](const Run& run) {
+      if (has_location(run.state)) {
+        is_stripe_used_[run.stripe_index] = true;
+      }
+      return collection_->discards_hints && run.state.is_hint();
+    });
+  }
+  if (group != groups_.end()) {
+    collection_->next_group = group->first;
+    return;
+  }
+  collection_.reset();
+  discard_unused_stripes();
+}
+
+void PackedEntries::discard_unused_stripes() {
+  absl::erase_if(index_by_stripe_, [this](const auto& entry) { return !is_stripe_used_[entry.second]; });
+  free_stripe_indexes_.clear();
+  for (uint32_t index = 0; index < stripes_.size(); ++index) {
+    if (!is_stripe_used_[index]) {
+      free_stripe_indexes_.push_back(index);
+    }
+  }
+  used_stripe_count_ = index_by_stripe_.size();
 }
 
 }  // namespace floe

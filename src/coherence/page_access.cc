@@ -138,9 +138,6 @@ Future<> PageAccess::validate_range(uint64_t offset, uint64_t size) {
 
 void PageAccess::set_stop_level(StopLevel level, bool keeps_write_access) {
   const StopLevel previous_level = std::exchange(level_, level);
-  if (level < StopLevel::kAllStopped) {
-    cache_.finish_deletions();
-  }
   if (level < StopLevel::kWritesStopped) {
     is_write_protected_ = false;
   } else if (!keeps_write_access && !std::exchange(is_write_protected_, true)) {

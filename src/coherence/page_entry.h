@@ -25,7 +25,7 @@ enum class Awaiting : uint8_t { kNothing, kReadGrant, kOwnershipGrant, kInvalida
 /// One node's state for one page, apart from its location.
 ///
 /// Invariants: a reader is resident; a dirty or flushing page is resident; a writable page is owned, dirty, has no
-/// readers and is not captured.
+/// readers and is not among LocalPages::captured_pages.
 struct PageState {
   /// For an owner, one of its readers. For a reader, the owner. Otherwise a hint of the owner. May be kNone.
   NodeId peer = NodeId::kNone;
@@ -34,8 +34,6 @@ struct PageState {
   Awaiting awaiting : 4 = Awaiting::kNothing;
   bool is_resident : 1 = false;
   bool is_writable : 1 = false;  ///< Changed only by PageTable.
-  /// The frame holds an image that the current capture needs and has not yet copied.
-  bool is_captured : 1 = false;
   bool has_more_readers : 1 = false;
   /// Set only while the waiters of a failed load are told of it.
   bool is_unreadable : 1 = false;
@@ -44,6 +42,7 @@ struct PageState {
   bool continues_write : 1 = false;
   /// The copy was released to `peer`, so the next read request must follow that release on the same link.
   bool must_ask_peer : 1 = false;
+  bool padding : 1 = false;
 
   bool operator==(const PageState& other) const {
     return std::bit_cast<uint32_t>(*this) == std::bit_cast<uint32_t>(other);

@@ -65,17 +65,13 @@ std::optional<wire::Location> Relocations::find_copy(const wire::Location& sourc
   return advance_location(destination.first, offset);
 }
 
-bool Relocations::update_extents(std::vector<wire::OwnedExtent>& extents) const {
-  bool has_changed = false;
+void Relocations::update_extents(std::vector<wire::OwnedExtent>& extents) const {
   for (const wire::OwnedExtent& extent : std::exchange(extents, {})) {
     for (const PageIndex page : get_run(extent).get_pages()) {
       const wire::Location location = get_page_location(extent.location(), page - extent.first_page());
-      const std::optional<wire::Location> copy = find_copy(location);
-      has_changed = has_changed || copy.has_value();
-      append_page(extents, page, copy.value_or(location));
+      append_page(extents, page, find_copy(location).value_or(location));
     }
   }
-  return has_changed;
 }
 
 Future<Relocations> PageRelocator::relocate_pages(std::vector<wire::OwnedExtent> extents,

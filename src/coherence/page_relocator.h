@@ -25,8 +25,8 @@ class Relocations {
  public:
   void add_run(const StoredRun& source, const wire::Location& destination);
   std::optional<wire::Location> find_copy(const wire::Location& source) const;
-  /// Makes `extents` refer to the copies, and returns whether any of their pages has one.
-  bool update_extents(std::vector<wire::OwnedExtent>& extents) const;
+  /// Makes `extents` refer to the copies.
+  void update_extents(std::vector<wire::OwnedExtent>& extents) const;
 
  private:
   /// By the stripe id and the page offset of the source.

@@ -1,12 +1,19 @@
 #include "coherence/page_table.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/background_destruction.h"
 #include "base/check.h"
 #include "base/executor.h"
 #include "base/probe.h"
 
 namespace floe {
+
+PageTable::~PageTable() {
+  const size_t byte_count = more_readers_.size() * sizeof(EntryBlock);
+  destroy_in_background(std::move(more_readers_), byte_count);
+}
 
 EntryBlock& PageTable::unpack_block(uint64_t block) {
   std::unique_ptr<EntryBlock>& entries = blocks_[block];
@@ -125,7 +132,7 @@ void PageTable::take_ownership(PageIndex page, Storage storage, const wire::Loca
 
 void PageTable::release_ownership(PageIndex page, NodeId new_owner) {
   PageEntry& entry = (*this)[page];
-  FLOE_CHECK(entry.is_owned() && !entry.is_writable && !entry.is_captured, "page {}", page);
+  FLOE_CHECK(entry.is_owned() && !entry.is_writable, "page {}", page);
   take_readers(page);
   entry.role = Role::kNone;
   entry.peer = new_owner;
@@ -162,7 +169,7 @@ void PageTable::add_reader(PageIndex page, NodeId reader) {
     return;
   }
   entry.has_more_readers = true;
-  std::vector<NodeId>& readers = more_readers_[page];
+  auto& readers = more_readers_[get_block(page)][page];
   if (std::ranges::find(readers, reader) == readers.end()) {
     readers.push_back(reader);
   }
@@ -178,14 +185,20 @@ void PageTable::remove_reader(PageIndex page, NodeId reader) {
 
 bool PageTable::has_reader(PageIndex page, NodeId reader) {
   const PageEntry& entry = (*this)[page];
-  return entry.peer == reader || (entry.has_more_readers && std::ranges::count(more_readers_.at(page), reader) > 0);
+  return entry.peer == reader ||
+         (entry.has_more_readers && std::ranges::count(more_readers_.at(get_block(page)).at(page), reader) > 0);
 }
 
 std::vector<NodeId> PageTable::take_readers(PageIndex page) {
   PageEntry& entry = (*this)[page];
   std::vector<NodeId> readers;
   if (entry.has_more_readers) {
-    readers = std::move(more_readers_.extract(page).mapped());
+    const auto block = more_readers_.find(get_block(page));
+    const auto removed = block->second.extract(page);
+    readers.assign(removed.mapped().begin(), removed.mapped().end());
+    if (block->second.empty()) {
+      more_readers_.erase(block);
+    }
     entry.has_more_readers = false;
   }
   if (entry.has_readers()) {
@@ -201,17 +214,26 @@ void PageTable::erase_block_if_unused(uint64_t block) {
   }
 }
 
-void PageTable::erase(PageRun range) {
-  for_each_run(range, [this](PageRun run, const PageEntry& entry) {
-    FLOE_CHECK(!entry.is_writable && !entry.is_captured, "page {}", run.first);
-    owned_count_ -= entry.is_owned() ? run.count : 0;
-    for (PageIndex page = run.first; entry.has_more_readers && page < run.end(); ++page) {
-      more_readers_.erase(page);
-    }
-  });
-  blocks_.erase(blocks_.lower_bound(get_block(range.first)), blocks_.lower_bound(get_block(range.end())));
+ErasedEntries PageTable::erase(PageRun range) {
+  FLOE_CHECK(!writable_pages_.contains_any(range), "{} pages from page {}", range.count, range.first);
+  const uint64_t first_block = get_block(range.first);
+  const uint64_t end_block = get_block(range.end());
+  for (auto block = blocks_.lower_bound(first_block); block != blocks_.end() && block->first < end_block;
+       block = blocks_.erase(block)) {
+    packed_.store_block(block->first, *block->second);
+  }
   cached_entries_ = nullptr;
-  packed_.erase(range);
+
+  std::vector<BlockReaders> unused_readers;
+  const std::ranges::subrange readers(more_readers_.lower_bound(first_block), more_readers_.lower_bound(end_block));
+  std::ranges::move(std::views::values(readers), std::back_inserter(unused_readers));
+  more_readers_.erase(readers.begin(), readers.end());
+  const size_t byte_count = unused_readers.size() * sizeof(EntryBlock);
+  destroy_in_background(std::move(unused_readers), byte_count);
+
+  ErasedEntries erased = packed_.erase(range);
+  owned_count_ -= erased.owned_count;
+  return erased;
 }
 
 }  // namespace floe

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <limits>
 #include <memory>
@@ -29,6 +30,9 @@ class PageTable : public AsyncScope {
   static_assert(kSpacePageCount / kBlockPageCount < std::numeric_limits<BlockIndex>::max());
   static constexpr BlockIndex get_block(PageIndex page) { return static_cast<BlockIndex>(page / kBlockPageCount); }
   static constexpr PageRun get_block_run(uint64_t block) { return {block * kBlockPageCount, kBlockPageCount}; }
+
+  PageTable() = default;
+  ~PageTable();
 
   PageEntry& operator[](PageIndex page) { return get_entries(get_block(page))[page % kBlockPageCount]; }
 
@@ -86,8 +90,6 @@ class PageTable : public AsyncScope {
   PageRun find_slice(PageRun range, uint64_t max_page_count) const;
   /// The entries that have been unpacked, and the runs that have been visited. It measures processor time.
   uint64_t get_visit_count() const { return visit_count_; }
-  /// About the number of runs that `for_each_run` visits in the whole space.
-  size_t estimate_run_count() const { return packed_.get_run_count() + blocks_.size(); }
 
   void set_awaiting(PageRun run, Awaiting awaiting);
 
@@ -111,10 +113,13 @@ class PageTable : public AsyncScope {
   std::vector<NodeId> take_readers(PageIndex page);
 
   void erase_block_if_unused(uint64_t block);
-  /// Erases the blocks of `range`, which is aligned to blocks and has no writable or captured page.
-  void erase(PageRun range);
+  /// Erases the blocks of `range`, which is aligned to blocks and has no writable page. It does not visit their runs.
+  ErasedEntries erase(PageRun range);
 
  private:
+  /// The readers beyond `peer` of the pages of one block.
+  using BlockReaders = absl::flat_hash_map<PageIndex, absl::InlinedVector<NodeId, 8>>;
+
   EntryBlock& get_entries(uint64_t block) {
     return cached_entries_ != nullptr && cached_block_ == block ? *cached_entries_ : unpack_block(block);
   }
@@ -131,7 +136,7 @@ class PageTable : public AsyncScope {
   bool is_packing_posted_ = false;
   uint64_t cached_block_ = 0;
   EntryBlock* cached_entries_ = nullptr;
-  absl::flat_hash_map<PageIndex, std::vector<NodeId>> more_readers_;
+  absl::btree_map<uint64_t, BlockReaders> more_readers_;  ///< By block. None is empty.
   uint64_t owned_count_ = 0;
   uint64_t visit_count_ = 0;
   /// Spares a stop point, during which every writer waits, a scan of all entries.

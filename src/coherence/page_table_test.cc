@@ -137,6 +137,51 @@ TEST(PackedEntriesTest, StoresOneRunForConsecutivePagesAndForgetsReplacedStripes
   EXPECT_LT(packed.get_stripe_count(), 300);
 }
 
+TEST(PageTableTest, ErasureCountsItsPagesWithoutVisitingTheirRuns) {
+  QueueExecutor executor;
+  PageTable table;
+  for (PageIndex page = 0; page < kPageCount; page += 2) {
+    table.take_ownership(page, page % 4 == 0 ? Storage::kDirty : Storage::kZero, {});
+    table[page].is_resident = page % 4 == 0 && page < kPageCount / 2;
+    table.add_reader(page, NodeId{1});
+    table.add_reader(page, NodeId{2});
+  }
+  executor.run_callbacks();
+  table[kChunkPageCount + 2].is_resident = true;  // Its block stays unpacked.
+  const uint64_t visit_count = table.get_visit_count();
+  const PageRun range{kChunkPageCount, kPageCount - 2 * kChunkPageCount};
+  const ErasedEntries erased = table.erase(range);
+  EXPECT_EQ(table.get_visit_count(), visit_count);
+  EXPECT_EQ(erased.owned_count, range.count / 2);
+  EXPECT_EQ(erased.dirty_count, range.count / 4);
+  EXPECT_EQ(erased.resident_count, range.count / 8 + 1);
+  EXPECT_EQ(erased.resident_ranges, (std::vector{PageRun{range.first, range.count / 2}}));
+  EXPECT_EQ(table.get_owned_count(), kChunkPageCount);
+  EXPECT_TRUE(table.has_reader(range.end(), NodeId{2}));
+  EXPECT_TRUE(table.take_readers(range.first).empty());
+}
+
+TEST(PackedEntriesTest, KeepsTheLocationsThatChangeDuringACollection) {
+  constexpr uint64_t kBlockCount = 4000;  // One collection takes four calls.
+  PackedEntries packed;
+  std::vector<uint64_t> stripe_by_block(kBlockCount);
+  std::mt19937_64 random(3);
+  for (uint64_t stripe = 1; stripe <= 5 * kBlockCount; ++stripe) {
+    const uint64_t block = stripe <= kBlockCount ? stripe - 1 : random() % kBlockCount;
+    EntryBlock entries;
+    entries.fill(PageEntry{{.role = Role::kOwner, .storage = Storage::kClean}, {stripe, 1, 64, 0}});
+    packed.store_block(block, entries);
+    stripe_by_block[block] = stripe;
+    packed.collect_garbage();
+  }
+  EXPECT_LT(packed.get_stripe_count(), 3 * kBlockCount);
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    EntryBlock entries;
+    packed.load_block(block, entries);
+    ASSERT_EQ(entries.back().location.stripe(), stripe_by_block[block]) << "block " << block;
+  }
+}
+
 TEST(PackedEntriesTest, BoundsTheHintsAndKeepsEveryOtherEntry) {
   constexpr uint64_t kBlockCount = 1000;
   PackedEntries packed;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/background_destruction.h"
+
 namespace floe {
 namespace {
 
@@ -172,6 +174,7 @@ Future<> Reassignment::adopt_unowned(std::vector<wire::OwnedExtent> extents) {
       co_await pages_.yield_turn();
     }
   }
+  destroy_in_background(std::move(extents));
   co_return co_await send_handovers(attempt, std::move(handovers));
 }
 

@@ -50,15 +50,16 @@ void Space::handle_client_closed(ClientId client) {
 
 // The leader waits for the frames of a deletion before it ends the stop point, unless it is preempted or deposed.
 void Space::set_regions(RegionMap regions) {
-  const bool has_new_region =
-      std::ranges::any_of(regions, [this](const auto& region) { return !regions_.contains(region.first); });
-  for (const auto& [first_page, size] : std::exchange(regions_, std::move(regions))) {
+  const RegionMap previous_regions = std::exchange(regions_, std::move(regions));
+  for (const auto& [first_page, size] : previous_regions) {
     if (!regions_.contains(first_page)) {
       delete_pages(get_region_chunks(first_page, size));
     }
   }
-  if (has_new_region) {
-    cache_.finish_deletions();
+  for (const auto& [first_page, size] : regions_) {
+    if (!previous_regions.contains(first_page)) {
+      cache_.finish_deletions(get_region_chunks(first_page, size));
+    }
   }
 }
 
@@ -83,9 +84,9 @@ Future<> Space::reset_directory(Epoch epoch, std::vector<NodeId> nodes) {
 void Space::delete_pages(PageRun range) {
   predictor_.discard_moves_in_flight();
   pages_.write_protect(range);
-  writeback_.forget(range);
-  cache_.begin_deletion(range);
-  pages_.table.erase(range);
+  const ErasedEntries erased = pages_.table.erase(range);
+  writeback_.forget_deleted(range, erased.dirty_count);
+  cache_.begin_deletion(erased);
   directory_.erase(range);
   pages_.waiters.wake(range);
 }

@@ -21,6 +21,8 @@ class Space : public AsyncScope {
   /// The homes change, and a region is removed, only while every node is at kAllStopped.
   void set_homes(std::vector<NodeId> homes) { homes_.set_homes(std::move(homes)); }
   void set_regions(RegionMap regions);
+  /// Completes once no client can read the frames of a removed region.
+  Future<> wait_for_deletions() { return cache_.wait_for_deletions(); }
   void set_departed_nodes(const std::vector<NodeId>& nodes);
 
   /// See Owner::suspend_transfers.

@@ -46,7 +46,7 @@ void Writeback::mark_dirty(PageRun run) {
     }
   }
   cold_pages_.record_write(run);
-  is_thrashing_ = !evicted_pages_.erase(run).empty() || is_thrashing_;
+  is_thrashing_ = evicted_pages_.clear(run) > 0 || is_thrashing_;
   if (credit_count > 0) {
     pages_.dirty.charge(credit_count);
   }
@@ -57,16 +57,50 @@ void Writeback::forget(PageRun range) {
   uint64_t dirty_count = 0;
   pages_.table.for_each_run(range, [&dirty_count](PageRun run, const PageEntry& entry) {
     dirty_count += entry.storage == Storage::kDirty ? run.count : 0;
-    if (entry.is_captured) {
-      count_probe<"coherence.captured_page_leaves">();
-    }
   });
+  release_dirty_pages(range, dirty_count);
+  for (BlockIndex block = PageTable::get_block(range.first); block <= PageTable::get_block(range.end() - 1); ++block) {
+    prune_dirty_block(block);
+  }
+}
+
+void Writeback::forget_deleted(PageRun range, uint64_t dirty_count) {
+  release_dirty_pages(range, dirty_count);
+  prune_dirty_blocks(range).detach();
+}
+
+void Writeback::release_dirty_pages(PageRun range, uint64_t dirty_count) {
+  if (pages_.captured_pages.contains_any(range)) {
+    count_probe<"coherence.captured_page_leaves">();
+  }
   unbatched_count_ -= dirty_count;
   pages_.dirty.release(dirty_count - preserve_captured_pages(range));
   cold_pages_.forget(range);
-  evicted_pages_.erase(range);
+  evicted_pages_.clear(range);
   update_dirty_limit();
   batch_completed_.notify_all();
+}
+
+Future<> Writeback::prune_dirty_blocks(PageRun range) {
+  BlockIndex next_block = PageTable::get_block(range.first);
+  for (uint64_t count = 1; !dirty_blocks_.empty(); ++count) {
+    const BlockIndex block = dirty_blocks_.find_next_key(next_block);
+    if (block < next_block || block >= PageTable::get_block(range.end())) {
+      break;
+    }
+    prune_dirty_block(block);
+    next_block = block + 1;
+    if (count % pages_.mapping.get_slice_page_count() == 0) {
+      co_await pages_.yield_turn();
+    }
+  }
+  co_return Ok{};
+}
+
+void Writeback::prune_dirty_block(BlockIndex block) {
+  if (!cold_pages_.has_dirty_page(PageTable::get_block_run(block))) {
+    dirty_blocks_.erase(block);
+  }
 }
 
 void Writeback::set_limits(const DirtyLimits& limits) {
@@ -174,7 +208,7 @@ bool Writeback::can_write_cold_pages() const {
 }
 
 bool Writeback::has_work() const {
-  return can_send_images() || (capture_ && capture_->uncopied_pages.size() > 0) || get_excess_count() > 0 ||
+  return can_send_images() || (capture_ && pages_.captured_pages.size() > 0) || get_excess_count() > 0 ||
          can_write_cold_pages();
 }
 
@@ -211,18 +245,13 @@ uint64_t Writeback::create_batch() {
   const uint64_t end_slot = next_slot_ + batch.buffer.get_free_count();
   std::vector<PageRun> runs;
   if (capture_) {
-    runs = capture_->uncopied_pages.erase_first(end_slot - next_slot_);
+    runs = pages_.captured_pages.erase_first(end_slot - next_slot_);
   } else if (cold_pages_.get_cold_count() > 0) {
     count_probe<"coherence.cold_writeback">();
     runs = cold_pages_.take_cold_runs(end_slot - next_slot_);
   }
   for (const PageRun run : runs) {
-    assign_slots(batch, run);
-    // Otherwise one later search for dirty pages would pass all the blocks of a capture.
-    for (uint64_t block = divide_rounding_up(run.first, PageTable::kBlockPageCount);
-         block < PageTable::get_block(run.end()); ++block) {
-      dirty_blocks_.erase(static_cast<BlockIndex>(block));
-    }
+    assign_slots(batch, run, capture_.has_value());
   }
   assign_excess_slots(batch, end_slot - next_slot_, runs);
   batch.buffer.append_frames(pages_.mapping, std::move(runs));
@@ -233,6 +262,7 @@ uint64_t Writeback::create_batch() {
   return first_slot;
 }
 
+// The captured pages precede these, so if any is left then `max_count` is 0.
 void Writeback::assign_excess_slots(Batch& batch, uint64_t max_count, std::vector<PageRun>& runs) {
   const uint64_t excess_count = get_excess_count();
   if (excess_count == 0) {
@@ -260,7 +290,7 @@ void Writeback::assign_excess_slots(Batch& batch, uint64_t max_count, std::vecto
     };
     for (const PageRun run : pages_.table.find_runs(PageTable::get_block_run(block), select_dirty)) {
       pages_.write_protect(run);
-      assign_slots(batch, run);
+      assign_slots(batch, run, false);
       append_run(runs, run);
       if (lacks_credit) {
         evicted_pages_.insert(run);
@@ -272,21 +302,23 @@ void Writeback::assign_excess_slots(Batch& batch, uint64_t max_count, std::vecto
   }
 }
 
-void Writeback::assign_slots(Batch& batch, PageRun run) {
+void Writeback::assign_slots(Batch& batch, PageRun run, bool is_captured) {
   unbatched_count_ -= run.count;
   requested_count_ -= std::min(requested_count_, run.count);
   batch.credit_count += run.count;
   cold_pages_.record_flush(run);
   if (capture_) {
-    capture_->unchanged_pages.erase(run);
+    capture_->unchanged_pages.clear(run);
   }
   for (const PageIndex page : run.get_pages()) {
     PageEntry& entry = pages_.table[page];
     FLOE_CHECK(entry.storage == Storage::kDirty && !entry.is_writable, "page {}", page);
-    batch.captured_slots.push_back(entry.is_captured);
-    entry.is_captured = false;
     entry.storage = Storage::kFlushing;
     entry.location = {next_slot_++, 0, 0, 0};
+  }
+  batch.captured_slots.insert(batch.captured_slots.end(), run.count, is_captured);
+  for (BlockIndex block = PageTable::get_block(run.first); block <= PageTable::get_block(run.end() - 1); ++block) {
+    prune_dirty_block(block);
   }
 }
 
@@ -298,6 +330,7 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
       const wire::Location page_location = get_page_location(location, index);
       if (batch.captured_slots[index]) {
         append_page(capture_->result.extents, page, page_location);
+        capture_->result.stored_page_count += location.stripe() == 0 ? 0 : 1;
         --capture_->remaining_count;
       }
       PageEntry& entry = pages_.table[page];

@@ -19,6 +19,7 @@ struct FlushedPages {
   std::vector<wire::OwnedExtent> extents;
   /// The pages that were not yet durable at that instant.
   uint64_t flushed_page_count = 0;
+  uint64_t stored_page_count = 0;  ///< Those that are in a stripe, and so not zero.
 };
 
 struct DirtyLimits {
@@ -54,18 +55,16 @@ class Writeback : public AsyncScope {
   Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function<void(PageIndex)> on_clean);
   ~Writeback();
 
-  /// Whether making the page writable takes one page of disk space.
-  static bool needs_space(const PageEntry& entry) { return entry.storage != Storage::kDirty || entry.is_captured; }
-  /// Whether it also takes one page of dirty credit.
-  bool needs_credit(const PageEntry& entry) const {
-    return entry.storage != Storage::kDirty || (entry.is_captured && capture_->images_take_credit);
-  }
+  /// Whether making a captured page writable takes one page of dirty credit.
+  bool do_images_take_credit() const { return capture_ && capture_->images_take_credit; }
   /// The pages of disk space that are left for `mark_dirty`. If there are none, no credit is available either.
   uint64_t get_free_space_count() const;
   /// Records that the owned, resident pages are about to change, or arrived dirty, and charges any credit they need.
   void mark_dirty(PageRun run);
-  /// Ends the tracking of the owned pages of `range`, which are write-protected and about to leave or to be deleted.
+  /// Ends the tracking of the owned pages of `range`, which are write-protected and about to leave.
   void forget(PageRun range);
+  /// The same for deleted pages, of which `dirty_count` were dirty. They have no entries, but still their frames.
+  void forget_deleted(PageRun range, uint64_t dirty_count);
 
   /// The dirty pages that are in no batch.
   uint64_t get_unbatched_count() const { return unbatched_count_; }
@@ -123,7 +122,6 @@ class Writeback : public AsyncScope {
   };
   struct Capture {
     FlushedPages result;
-    PageSet uncopied_pages;  ///< Those whose entries have `is_captured`.
     std::deque<StripeBuffer> images;
     uint64_t image_count = 0;
     PageSet unchanged_pages;  ///< The dirty pages that still equal their copy in `images`.
@@ -147,13 +145,18 @@ class Writeback : public AsyncScope {
   bool can_write_cold_pages() const;
   bool has_work() const;
 
+  void release_dirty_pages(PageRun range, uint64_t dirty_count);
+  /// Removes the blocks of `range` that have no dirty page from `dirty_blocks_`, one slice in each turn.
+  Future<> prune_dirty_blocks(PageRun range);
+  void prune_dirty_block(BlockIndex block);
+
   Future<> submit_batches();
   /// Requires `has_work`. Returns the number of the new batch's first slot.
   uint64_t create_batch();
   /// Assigns at most `max_count` slots, and appends their pages to `runs`.
   void assign_excess_slots(Batch& batch, uint64_t max_count, std::vector<PageRun>& runs);
   /// Gives the next slots of `batch`, which is the newest, to dirty pages that are write-protected.
-  void assign_slots(Batch& batch, PageRun run);
+  void assign_slots(Batch& batch, PageRun run, bool is_captured);
   void complete_batch(uint64_t first_slot, const wire::Location& location);
 
   /// Makes images of the captured pages of `range`, and returns their number. It charges no credit.
@@ -163,13 +166,14 @@ class Writeback : public AsyncScope {
   bool can_send_images() const;
   Batch take_image_batch();
   void complete_capture_if_durable();
+  void destroy_capture();
 
   Clock& clock_;
   LocalPages& pages_;
   PageStore& store_;
   Function<void(PageIndex)> on_clean_;
 
-  LruList<BlockIndex> dirty_blocks_;  ///< May include blocks whose dirty pages have gone.
+  LruList<BlockIndex> dirty_blocks_;  ///< Also has the blocks of a deleted region, for a while.
   ColdPageDetector cold_pages_{clock_, pages_, [this] { handle_pressure(); }};
   PageSet evicted_pages_;      ///< The part of the working set that is not dirty.
   bool is_thrashing_ = false;  ///< One of `evicted_pages_` has recently been rewritten.

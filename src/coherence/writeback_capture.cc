@@ -1,28 +1,20 @@
 // The members of Writeback that concern captures and their images.
 #include <algorithm>
 
+#include "base/background_destruction.h"
 #include "base/probe.h"
 #include "coherence/writeback.h"
 
 namespace floe {
-namespace {
 
-/// Frees `images` a few in each turn of the event loop, since unmapping takes about 0.1 s for each GiB.
-void free_gradually(Clock& clock, std::deque<StripeBuffer> images) {
-  constexpr uint64_t kMaxPageCount = 8192;
-  for (uint64_t page_count = 0; !images.empty() && page_count < kMaxPageCount; images.pop_back()) {
-    page_count += images.back().get_page_count();
-  }
-  if (!images.empty()) {
-    clock.schedule(1us, [&clock, images = std::move(images)]() mutable { free_gradually(clock, std::move(images)); });
-  }
-}
+Writeback::~Writeback() { destroy_capture(); }
 
-}  // namespace
-
-Writeback::~Writeback() {
+void Writeback::destroy_capture() {
   if (capture_) {
-    free_gradually(clock_, std::move(capture_->images));
+    destroy_in_background(std::move(capture_->images), capture_->image_count * kPageSize);
+    destroy_in_background(std::move(capture_->result.extents));
+    capture_.reset();
+    pages_.captured_pages = {};
   }
 }
 
@@ -31,27 +23,26 @@ Future<FlushedPages> Writeback::begin_capture() {
   Capture& capture = capture_.emplace(Capture());
   // Free images would give a throttled writer one burst, and then stall it until all of them are sent.
   capture.images_take_credit = limits_.images_take_credit || is_overflowing();
-  // A reallocation would copy all extents in one turn. The ends of stripes divide some runs.
-  capture.result.extents.reserve(pages_.table.estimate_run_count() * 3 / 2);
+  pages_.reserve_extents(capture.result.extents);
   return capture.promise.get_future();
 }
 
 void Writeback::capture_pages(PageRun range) {
   FLOE_CHECK(capture_ && !capture_->is_sealed);
   Capture& capture = *capture_;
-  pages_.table.for_each_run(range, [&](PageRun run, PageEntry& entry) {
+  pages_.table.for_each_run(range, [&](PageRun run, const PageEntry& entry) {
     if (!entry.is_owned()) {
       return;
     }
     FLOE_CHECK(!entry.is_writable, "page {}", run.first);
     if (entry.storage == Storage::kZero || entry.storage == Storage::kClean) {
+      capture.result.stored_page_count += entry.location.stripe() == 0 ? 0 : run.count;
       return append_extent(capture.result.extents, run, entry.location);
     }
     capture.remaining_count += run.count;
     capture.result.flushed_page_count += run.count;
     if (entry.storage == Storage::kDirty) {
-      entry.is_captured = true;
-      return capture.uncopied_pages.insert(run);
+      return pages_.captured_pages.insert(run);
     }
     count_probe<"coherence.capture_finds_flushing_page">();
     for (uint64_t slot = entry.location.stripe(); slot < entry.location.stripe() + run.count; ++slot) {
@@ -79,9 +70,6 @@ void Writeback::abandon_capture() {
     return;
   }
   count_probe<"coherence.capture_abandoned">();
-  if (capture_->uncopied_pages.size() > 0) {
-    pages_.table.for_each_run(kWholeSpace, [](PageRun /*run*/, PageEntry& entry) { entry.is_captured = false; });
-  }
   for (auto& [first_slot, batch] : batches_) {
     batch.captured_slots.assign(batch.captured_slots.size(), false);
   }
@@ -90,8 +78,7 @@ void Writeback::abandon_capture() {
   }
   pages_.frames.release(capture_->image_count);
   pages_.dirty.release(capture_->image_count - get_uncharged_image_count());
-  free_gradually(clock_, std::move(capture_->images));
-  capture_.reset();
+  destroy_capture();
   update_dirty_limit();
   store_.set_pending_page_count(get_pending_count());
   batch_completed_.notify_all();
@@ -113,7 +100,7 @@ void Writeback::prepare_images(PageRun range) {
       pages_.frames.get_available() < range.count + pages_.frames.get_limit() / 16) {
     return;
   }
-  for (const PageRun run : capture_->uncopied_pages.find_runs(range)) {
+  for (const PageRun run : pages_.captured_pages.find_runs(range)) {
     capture_->unchanged_pages.insert(run);
   }
   if (make_images(range) > 0) {
@@ -126,7 +113,7 @@ uint64_t Writeback::preserve_captured_pages(PageRun range) {
   if (!capture_) {
     return 0;
   }
-  capture_->unchanged_pages.erase(range);
+  capture_->unchanged_pages.clear(range);
   const uint64_t image_count = make_images(range);
   if (image_count > 0) {
     count_probe<"coherence.copy_on_write">();
@@ -136,11 +123,8 @@ uint64_t Writeback::preserve_captured_pages(PageRun range) {
 
 uint64_t Writeback::make_images(PageRun range) {
   uint64_t image_count = 0;
-  for (const PageRun run : capture_->uncopied_pages.find_runs(range)) {
+  for (const PageRun run : pages_.captured_pages.find_runs(range)) {
     image_count += run.count;
-    for (const PageIndex page : run.get_pages()) {
-      pages_.table[page].is_captured = false;
-    }
   }
   std::deque<StripeBuffer>& images = capture_->images;
   for (uint64_t remaining_count = image_count; remaining_count > 0;) {
@@ -148,7 +132,7 @@ uint64_t Writeback::make_images(PageRun range) {
       images.emplace_back(Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize));
     }
     const uint64_t page_count = std::min(remaining_count, images.back().get_free_count());
-    images.back().append_frames(pages_.mapping, capture_->uncopied_pages.erase_first(page_count, range.first));
+    images.back().append_frames(pages_.mapping, pages_.captured_pages.erase_first(page_count, range.first));
     remaining_count -= page_count;
   }
   capture_->image_count += image_count;
@@ -178,7 +162,7 @@ Writeback::Batch Writeback::take_image_batch() {
   for (const PageRun run : batch.buffer.get_runs()) {
     for (const PageRun unchanged_run : capture_->unchanged_pages.find_runs(run)) {
       next_slot_ = run_slot + (unchanged_run.first - run.first);
-      assign_slots(batch, unchanged_run);
+      assign_slots(batch, unchanged_run, true);
     }
     run_slot += run.count;
   }

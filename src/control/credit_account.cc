@@ -39,9 +39,9 @@ Future<> CreditAccount::update_manifest_size() {
       std::exchange(is_measuring_manifest_, true)) {
     co_return Ok{};
   }
-  const std::vector<wire::OwnedExtent> extents = co_await space_.get_pages().list_owned_extents();
+  const uint64_t extent_count = co_await space_.get_pages().count_owned_extents();
   // The directory has, on average over the nodes, no more extents than the owner table.
-  manifest_size_ = extents.size() * (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
+  manifest_size_ = extent_count * (sizeof(wire::OwnedExtent) + sizeof(wire::DirectoryExtent));
   measured_written_count_ = written_count;
   measured_owned_count_ = owned_count;
   is_measuring_manifest_ = false;

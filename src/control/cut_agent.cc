@@ -5,6 +5,7 @@
 #include <deque>
 #include <limits>
 
+#include "base/background_destruction.h"
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/quorum.h"
@@ -154,6 +155,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
   OwnershipChecksum owned;
   OwnershipChecksum directory;
   std::vector<wire::DirectoryExtent> directory_extents;
+  directory_extents.reserve(is_cut ? space.get_directory().get_max_extent_count() : 0);
   LocalPages::SliceVisitor capture_slice = [&](PageRun slice) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_uninterrupted());
     writeback.capture_pages(slice);
@@ -188,9 +190,7 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
   wire::FlushReplyT reply;
   reply.keeps_changing = keeps_changing;
   reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
-  for (const wire::OwnedExtent& extent : flushed.extents) {
-    reply.stored_bytes += extent.location().stripe() == 0 ? 0 : get_run(extent).get_byte_count();
-  }
+  reply.stored_bytes = flushed.stored_page_count * kPageSize;
   for (wire::JobSummaryT& job : jobs.jobs) {
     reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
   }
@@ -258,6 +258,8 @@ Future<> CutAgent::restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent>
                                                       take_extents(remaining_directory, page_count),
                                                       list_participants(replica_.get_record())));
   }
+  destroy_in_background(std::move(owned));
+  destroy_in_background(std::move(directory));
   co_return Ok{};
 }
 

@@ -75,37 +75,47 @@ Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
   co_return std::move(root);
 }
 
-Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference) {
+Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference, ExtentFilter is_selected) {
   const Result<Buffer> bytes = co_await store.read_blob(*reference.blob).as_result();
   if (!bytes) {
     co_return make_error(bytes.error().code, "the manifest of node {} is unreadable: {}", reference.node,
                          bytes.error().message);
   }
-  Function<Result<wire::ManifestT>()> decode = [bytes = *bytes]() -> Result<wire::ManifestT> {
+  Function<Result<wire::ManifestT>()> decode =
+      [bytes = *bytes, is_selected = std::move(is_selected)]() mutable -> Result<wire::ManifestT> {
     Result<wire::ManifestT> manifest = wire::deserialize<wire::ManifestT>(bytes.span());
     FLOE_RETURN_IF_ERROR(manifest);
     FLOE_RETURN_IF_ERROR(unpack_extents(*manifest));
     FLOE_RETURN_IF_ERROR(validate_extents(manifest->owned));
     FLOE_RETURN_IF_ERROR(validate_extents(manifest->directory));
+    if (is_selected) {
+      std::erase_if(manifest->owned, [&](const wire::OwnedExtent& extent) { return !is_selected(extent); });
+      manifest->owned.shrink_to_fit();
+      manifest->directory = std::vector<wire::DirectoryExtent>();
+    }
     return manifest;
   };
   co_return co_await store.get_compute().run_if_large<wire::ManifestT>(bytes->size(), std::move(decode));
 }
 
 Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest) {
-  const bool must_pack = is_fragmented(manifest);
-  if (must_pack) {
-    count_probe<"control.manifest_packed">();
-  }
+  struct Encoding {
+    Buffer bytes;
+    bool is_packed = false;
+  };
   const size_t size = std::span(manifest.owned).size_bytes() + std::span(manifest.directory).size_bytes();
-  Function<Result<Buffer>()> encode = [manifest = std::move(manifest), must_pack]() mutable -> Result<Buffer> {
+  Function<Result<Encoding>()> encode = [manifest = std::move(manifest)]() mutable -> Result<Encoding> {
+    const bool must_pack = is_fragmented(manifest);
     if (must_pack) {
       pack_extents(manifest);
     }
-    return wire::serialize(manifest);
+    return Encoding{wire::serialize(manifest), must_pack};
   };
-  Buffer bytes = co_await store.get_compute().run_if_large<Buffer>(size, std::move(encode));
-  co_return co_await store.write_blob(std::move(bytes));
+  Encoding encoding = co_await store.get_compute().run_if_large<Encoding>(size, std::move(encode));
+  if (encoding.is_packed) {
+    count_probe<"control.manifest_packed">();
+  }
+  co_return co_await store.write_blob(std::move(encoding.bytes));
 }
 
 }  // namespace floe

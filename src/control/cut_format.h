@@ -20,7 +20,11 @@ Buffer encode_seal(const wire::SealT& seal);
 Result<wire::SealT> decode_seal(const Buffer& bytes);
 
 Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob);
-Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference);
+/// It runs on the compute pool.
+using ExtentFilter = Function<bool(const wire::OwnedExtent&)>;
+/// With `is_selected`, the result has only those owned extents, and no directory.
+Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference,
+                                      ExtentFilter is_selected = nullptr);
 /// Packs the extents if they are fragmented.
 Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest);
 

@@ -73,10 +73,10 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     regions.emplace(region->first_page, region->size);
   }
   for (const auto& reference : request.manifests) {
-    wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
-    std::erase_if(manifest.owned, [&](const wire::OwnedExtent& extent) {
-      return get_bytes_to_region_end(regions, extent.first_page() * kPageSize) == 0;
-    });
+    ExtentFilter is_live = [regions](const wire::OwnedExtent& extent) {
+      return get_bytes_to_region_end(regions, extent.first_page() * kPageSize) != 0;
+    };
+    wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference, std::move(is_live));
     co_await check_attempt(request.epoch, true);
     co_await participant_.get_space().get_reassignment().adopt_unowned(std::move(manifest.owned));
     co_await check_attempt(request.epoch, true);

@@ -2,10 +2,43 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/background_destruction.h"
 #include "control/cut_format.h"
+#include "control/extent_lists.h"
 #include "wire/drain_rate.fbs.h"
 
 namespace floe {
+namespace {
+
+Result<wire::MarkReplyT> measure_usage(OwnedExtents extents) {
+  wire::MarkReplyT reply;
+  for (const StoredRun& run : list_stored_runs(std::move(extents))) {
+    if (reply.usage.empty() || reply.usage.back().stripe().stripe() != run.first.stripe()) {
+      reply.usage.emplace_back(store::get_stripe_start(run.first), 0, 0);
+      reply.stored_block_count += run.first.stripe_page_count();
+    }
+    const double block_count = estimate_stored_page_count(run.first, run.page_count);
+    wire::StripeUsage& usage = reply.usage.back();
+    usage = {usage.stripe(), static_cast<uint32_t>(usage.page_count() + run.page_count),
+             static_cast<float>(usage.block_count() + block_count)};
+    reply.referenced_block_count += block_count;
+  }
+  return reply;
+}
+
+using ExtentsByStripe = std::map<uint64_t, OwnedExtents>;
+
+Result<ExtentsByStripe> group_by_stripe(const OwnedExtents& extents) {
+  ExtentsByStripe extents_by_stripe;
+  for (const wire::OwnedExtent& extent : extents) {
+    if (extent.location().stripe() != 0) {
+      extents_by_stripe[extent.location().stripe()].push_back(extent);
+    }
+  }
+  return extents_by_stripe;
+}
+
+}  // namespace
 
 MaintenanceAgent::MaintenanceAgent(wire::Router& router, Participant& participant, FileSyncAgent& files)
     : messenger_(router, participant.get_generation()),
@@ -52,7 +85,7 @@ Future<> MaintenanceAgent::list_roots(Epoch epoch) {
   std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
   co_await participant_.check_stopped(epoch, StopLevel::kTransfersStopped);
   root_epoch_ = epoch;
-  root_extents_ = std::move(extents);
+  destroy_in_background(std::exchange(root_extents_, std::move(extents)));
   root_stripes_ = participant_.get_inherited_stripes();
   co_return Ok{};
 }
@@ -63,30 +96,19 @@ Future<wire::MarkReplyT> MaintenanceAgent::mark(wire::MarkRequestT request) {
                          request.epoch);
   }
   std::vector<wire::Location> stripes = std::exchange(root_stripes_, {});
-  std::vector<wire::OwnedExtent> extents = std::exchange(root_extents_, {});
+  std::vector<OwnedExtents> lists;
+  lists.push_back(std::exchange(root_extents_, {}));
   std::ranges::copy(request.stripes, std::back_inserter(stripes));
   for (const auto& reference : request.manifests) {
-    const wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference);
+    ExtentFilter is_stored = [](const wire::OwnedExtent& extent) { return extent.location().stripe() != 0; };
+    wire::ManifestT manifest = co_await read_manifest(participant_.get_store(), *reference, std::move(is_stored));
     std::ranges::copy(reference->blob->stripes, std::back_inserter(stripes));
-    std::ranges::copy(manifest.owned, std::back_inserter(extents));
+    lists.push_back(std::move(manifest.owned));
   }
-  const size_t size = std::span(extents).size_bytes();
-  Function<Result<std::vector<StoredRun>>()> list_runs = [extents = std::move(extents)]() mutable {
-    return list_stored_runs(std::move(extents));
-  };
-  const std::vector<StoredRun> runs =
-      co_await participant_.get_store().get_compute().run_if_large<std::vector<StoredRun>>(size, std::move(list_runs));
-  wire::MarkReplyT reply;
-  for (const StoredRun& run : runs) {
-    if (reply.usage.empty() || reply.usage.back().stripe().stripe() != run.first.stripe()) {
-      reply.usage.emplace_back(stripes.emplace_back(store::get_stripe_start(run.first)), 0, 0);
-      reply.stored_block_count += run.first.stripe_page_count();
-    }
-    const double block_count = estimate_stored_page_count(run.first, run.page_count);
-    wire::StripeUsage& usage = reply.usage.back();
-    usage = {usage.stripe(), static_cast<uint32_t>(usage.page_count() + run.page_count),
-             static_cast<float>(usage.block_count() + block_count)};
-    reply.referenced_block_count += block_count;
+  wire::MarkReplyT reply = co_await process_extents<wire::MarkReplyT>(participant_.get_store().get_compute(),
+                                                                      std::move(lists), measure_usage);
+  for (const wire::StripeUsage& usage : reply.usage) {
+    stripes.push_back(usage.stripe());
   }
   if (!request.must_list_usage) {
     reply.usage.clear();
@@ -107,15 +129,13 @@ Future<> MaintenanceAgent::wait_for_reclamation() {
 
 Future<wire::RewriteUnreadablePagesReplyT> MaintenanceAgent::rewrite_unreadable_pages(
     wire::RewriteUnreadablePagesRequestT request) {
-  std::map<uint64_t, std::vector<wire::OwnedExtent>> extents_by_stripe;
-  const std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
-  for (const wire::OwnedExtent& extent : extents) {
-    extents_by_stripe[extent.location().stripe()].push_back(extent);
-  }
-  extents_by_stripe.erase(0);
+  OwnedExtents extents = co_await participant_.get_space().get_pages().list_owned_extents();
+  ExtentsByStripe extents_by_stripe = co_await process_extents<ExtentsByStripe>(participant_.get_store().get_compute(),
+                                                                                std::move(extents), group_by_stripe);
   participant_.get_store().retry_silent_holders();
   wire::RewriteUnreadablePagesReplyT reply;
-  for (const auto& entry : extents_by_stripe) {
+  for (; !extents_by_stripe.empty(); extents_by_stripe.erase(extents_by_stripe.begin())) {
+    const auto& entry = *extents_by_stripe.begin();
     Function<bool()> is_cancelled = [this] {
       return participant_.get_directive().must_flush_eagerly ||
              static_cast<StopLevel>(participant_.get_directive().stop_level) >= StopLevel::kWritesStopped;
@@ -140,30 +160,45 @@ Future<wire::RewriteUnreadablePagesReplyT> MaintenanceAgent::rewrite_unreadable_
 
 Future<wire::CompactReplyT> MaintenanceAgent::compact_stripes(wire::CompactRequestT request) {
   Store& store = participant_.get_store();
-  std::vector<wire::ManifestT> manifests;
-  for (const auto& reference : request.manifests) {
-    wire::ManifestT manifest = co_await read_manifest(store, *reference);
-    manifests.push_back(std::move(manifest));
-  }
-  std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
-  for (const wire::ManifestT& manifest : manifests) {
-    std::ranges::copy(manifest.owned, std::back_inserter(extents));
-  }
   std::ranges::sort(request.stripe_ids);
-  std::erase_if(extents, [&](const wire::OwnedExtent& extent) {
-    return !std::ranges::binary_search(request.stripe_ids, extent.location().stripe());
-  });
+  const auto is_selected = [stripe_ids = request.stripe_ids](const wire::OwnedExtent& extent) {
+    return std::ranges::binary_search(stripe_ids, extent.location().stripe());
+  };
+  std::vector<OwnedExtents> lists;
+  std::vector<bool> is_manifest_affected;
+  for (const auto& reference : request.manifests) {
+    ExtentFilter filter = is_selected;
+    wire::ManifestT manifest = co_await read_manifest(store, *reference, std::move(filter));
+    is_manifest_affected.push_back(!lists.emplace_back(std::move(manifest.owned)).empty());
+  }
+  OwnedExtents owned_extents = co_await participant_.get_space().get_pages().list_owned_extents();
+  lists.insert(lists.begin(), std::move(owned_extents));
+  auto select = [is_selected](const OwnedExtents& all_extents) -> Result<OwnedExtents> {
+    OwnedExtents selected_extents;
+    std::ranges::copy_if(all_extents, std::back_inserter(selected_extents), is_selected);
+    return selected_extents;
+  };
+  OwnedExtents extents =
+      co_await process_extents<OwnedExtents>(store.get_compute(), std::move(lists), std::move(select));
   Function<bool()> is_cancelled = [this, epoch = request.epoch] {
     return participant_.get_directive().epoch > epoch || participant_.get_directive().must_flush_eagerly;
   };
   Future<Relocations> copying =
       participant_.get_space().get_relocator().relocate_pages(std::move(extents), std::move(is_cancelled));
-  const Relocations relocations = co_await std::move(copying);
+  Relocations copies = co_await std::move(copying);
+  const auto relocations = std::make_shared<const Relocations>(std::move(copies));
 
   wire::CompactReplyT reply;
-  for (size_t index = 0; index < manifests.size(); ++index) {
+  for (size_t index = 0; index < request.manifests.size(); ++index) {
     wire::BlobT blob = *request.manifests[index]->blob;
-    if (wire::ManifestT& manifest = manifests[index]; relocations.update_extents(manifest.owned)) {
+    if (is_manifest_affected[index]) {
+      wire::ManifestT manifest = co_await read_manifest(store, *request.manifests[index]);
+      auto update = [relocations](OwnedExtents updated_extents) -> Result<OwnedExtents> {
+        relocations->update_extents(updated_extents);
+        return updated_extents;
+      };
+      manifest.owned =
+          co_await process_extents<OwnedExtents>(store.get_compute(), std::move(manifest.owned), std::move(update));
       blob = co_await write_manifest(store, std::move(manifest));
     }
     reply.manifests.push_back(std::make_unique<wire::BlobT>(std::move(blob)));

@@ -3,6 +3,7 @@
 #include "base/async_background.h"
 #include "control/cut_format.h"
 #include "control/directory_rebuilder.h"
+#include "control/extent_lists.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -85,8 +86,14 @@ Future<wire::StoreManifestReplyT> ManifestAgent::store_manifest(wire::StoreManif
     co_return std::move(reply);
   }
   if (request.previous) {
-    const Result<wire::ManifestT> previous = co_await read_manifest(store, *request.previous).as_result();
-    if (previous && previous->owned == manifest.owned) {
+    Result<wire::ManifestT> previous = co_await read_manifest(store, *request.previous).as_result();
+    auto keep_if_changed = [previous_extents = previous ? std::move(previous->owned) : OwnedExtents()](
+                               OwnedExtents extents) -> Result<OwnedExtents> {
+      return extents == previous_extents ? OwnedExtents() : std::move(extents);
+    };
+    manifest.owned = co_await process_extents<OwnedExtents>(store.get_compute(), std::move(manifest.owned),
+                                                            std::move(keep_if_changed));
+    if (manifest.owned.empty()) {
       reply.manifest = std::move(request.previous);
       co_return std::move(reply);
     }

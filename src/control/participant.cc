@@ -362,7 +362,9 @@ Future<wire::FindOwnersReplyT> Participant::find_owners(NodeId leader, wire::Dir
   if (directive_.suspected_nodes != directive.suspected_nodes) {
     co_return make_error(ErrorCode::kConflict, "node {} has a newer list of suspected nodes", options_.id);
   }
-  co_return wire::FindOwnersReplyT{.owners = space_.get_directory().find_suspected_owners()};
+  wire::FindOwnersReplyT reply;
+  reply.owners = co_await space_.get_directory().find_suspected_owners();
+  co_return std::move(reply);
 }
 
 NodeId Participant::get_job_home(const std::string& name) const {

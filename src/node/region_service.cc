@@ -1,6 +1,8 @@
 #include "node/region_service.h"
 
+#include "base/background_destruction.h"
 #include "control/cut_format.h"
+#include "control/extent_lists.h"
 #include "control/timing.h"
 #include "leader/array_layout.h"
 #include "leader/region_registry.h"
@@ -68,6 +70,7 @@ void RegionService::handle_client_closed(ClientId client) {
   import_id_by_client_.erase(client);
   if (const auto closed = exports_.extract(client)) {
     release_export(closed.mapped()->lease_id).detach();
+    destroy_in_background(std::move(closed.mapped()->extents));
   }
 }
 
@@ -101,6 +104,7 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
   }
   wire::RegionT region = co_await leader_.call_once<wire::RegionT>(leader_.open_request(client), request,
                                                                    participant_.get_generation(), kForever);
+  co_await participant_.get_space().wait_for_deletions();  // The region may have the address of a deleted one.
   if (region.creation_id == request.request_id) {
     co_await participant_.get_write_recorder().record_region_change(client);
   }
@@ -132,7 +136,8 @@ Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequest
   // An import that has failed does not wait for a thaw, and its deletion can reach no other region.
   const std::optional<ClientId> caller = request.import_id == 0 ? std::optional(client) : std::nullopt;
   co_await leader_.call_once(leader_.open_request(caller), request, participant_.get_generation(), kForever);
-  co_return co_await participant_.get_write_recorder().record_region_change(client);
+  co_await participant_.get_write_recorder().record_region_change(client);
+  co_return co_await participant_.get_space().wait_for_deletions();
 }
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {
@@ -177,15 +182,21 @@ Future<wire::OpenExportReplyT> RegionService::load_export(ClientId client, wire:
   std::vector<Future<wire::ManifestT>> manifests;
   manifests.reserve(root.manifests.size());
   for (const auto& reference : root.manifests) {
-    manifests.push_back(read_manifest(participant_.get_store(), *reference));
-  }
-  for (Future<wire::ManifestT>& pending : manifests) {
-    const wire::ManifestT manifest = co_await std::move(pending);
-    std::ranges::copy_if(manifest.owned, std::back_inserter(opened->extents), [&](const wire::OwnedExtent& extent) {
+    manifests.push_back(read_manifest(participant_.get_store(), *reference, [pages](const wire::OwnedExtent& extent) {
       return pages.contains(extent.first_page()) && extent.location().stripe() != 0;
-    });
+    }));
   }
-  std::ranges::sort(opened->extents, {}, &wire::OwnedExtent::first_page);
+  std::vector<OwnedExtents> lists;
+  for (Future<wire::ManifestT>& pending : manifests) {
+    wire::ManifestT manifest = co_await std::move(pending);
+    lists.push_back(std::move(manifest.owned));
+  }
+  auto sort = [](OwnedExtents extents) -> Result<OwnedExtents> {
+    std::ranges::sort(extents, {}, &wire::OwnedExtent::first_page);
+    return extents;
+  };
+  opened->extents =
+      co_await process_extents<OwnedExtents>(participant_.get_store().get_compute(), std::move(lists), std::move(sort));
   opened->region = *region;
   wire::OpenExportReplyT image;
   image.size = region->size;

@@ -234,7 +234,10 @@ Future<Buffer> Store::read_blob(wire::BlobT blob) {
   }
   // A single part is a slice of a packet, with any alignment; a second one forces an aligned copy.
   parts.emplace_back();
-  co_return store::concatenate_buffers(parts).slice(0, blob.size);
+  Function<Result<Buffer>()> concatenate = [parts = std::move(parts), size = blob.size]() -> Result<Buffer> {
+    return store::concatenate_buffers(parts).slice(0, size);
+  };
+  co_return co_await get_compute().run_if_large<Buffer>(blob.size, std::move(concatenate));
 }
 
 void Store::retry_silent_holders() { components_->client.limit_silences(kRetriedHolderSilence); }

@@ -40,7 +40,7 @@ class ClientPageTable {
   asio::posix::stream_descriptor& get_userfault() { return userfault_; }
   bool allows(PageIndex page, Access access);
   uint64_t get_writable_count() const { return writable_.size(); }
-  bool maps_any_page(PageRun run) const { return !mapped_.find_runs(run).empty(); }
+  bool maps_any_page(PageRun run) const { return mapped_.contains_any(run); }
   std::vector<PageRun> find_mapped_runs(PageRun run) const { return mapped_.find_runs(run); }
 
   /// Returns a bounded batch of the pending faults, without blocking.
