@@ -13,6 +13,7 @@ module floe
   public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_discard, floe_checkpoint
   public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
   public :: floe_get_task_identity, floe_set_neighbors, floe_neighbor_barrier, floe_cut_callback, floe_set_cut_callback
+  public :: floe_should_save, floe_complete_save, floe_get_restart_directory
 
   integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
                                 FLOE_UNAVAILABLE = 4, FLOE_ROLLED_BACK = 5, FLOE_DISCONNECTED = 6, FLOE_STOPPED = 7, &
@@ -54,6 +55,11 @@ module floe
   interface floe_open_array
     module procedure open_int8_array, open_int32_array, open_int64_array, open_real32_array, open_real64_array, &
       open_complex32_array, open_complex64_array
+  end interface
+
+  ! For a rank of `floe mpirun`: see <floe/restart.h>.
+  interface floe_should_save
+    module procedure should_save_int32, should_save_int64
   end interface
 
   type, bind(c) :: array_layout
@@ -160,6 +166,14 @@ module floe
     integer(c_int) function c_should_yield(task) bind(c, name='floe_should_yield')
       import
       type(floe_task), intent(in) :: task
+    end function
+    integer(c_int) function c_should_save(step_index) bind(c, name='floe_should_save')
+      import
+      integer(c_int64_t), value :: step_index
+    end function
+    integer(c_int) function c_complete_save(is_valid) bind(c, name='floe_complete_save')
+      import
+      integer(c_int), value :: is_valid
     end function
     integer(c_int) function c_barrier(task) bind(c, name='floe_barrier')
       import
@@ -321,6 +335,35 @@ contains
   logical function floe_should_yield(task)
     type(floe_task), intent(in) :: task
     floe_should_yield = c_should_yield(task) /= 0
+  end function
+
+  logical function should_save_int32(step_index)
+    integer(int32), intent(in) :: step_index
+    should_save_int32 = should_save_int64(int(step_index, int64))
+  end function
+
+  logical function should_save_int64(step_index)
+    integer(int64), intent(in) :: step_index
+    should_save_int64 = c_should_save(step_index) /= 0
+  end function
+
+  ! A save that does not count never stops the program, which may run on. The job's output and status give the reason.
+  subroutine floe_complete_save(is_valid, status)
+    logical, intent(in) :: is_valid
+    integer, intent(out), optional :: status
+    integer :: result
+    call flush_units()
+    result = c_complete_save(merge(1_c_int, 0_c_int, is_valid))
+    if (present(status)) status = result
+  end subroutine
+
+  ! Empty outside `floe mpirun`.
+  function floe_get_restart_directory() result(path)
+    character(:), allocatable :: path
+    integer :: length
+    call get_environment_variable('FLOE_RESTART_DIRECTORY', length=length)
+    allocate (character(length) :: path)
+    if (length > 0) call get_environment_variable('FLOE_RESTART_DIRECTORY', path)
   end function
 
   subroutine floe_barrier(task, status)

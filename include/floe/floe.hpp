@@ -2,6 +2,7 @@
 #pragma once
 
 #include <floe/floe.h>
+#include <floe/restart.h>
 
 #include <chrono>
 #include <climits>
@@ -266,5 +267,9 @@ class Snapshot {
  private:
   std::unique_ptr<floe_snapshot, void (*)(floe_snapshot*)> snapshot_{nullptr, floe_close_snapshot};
 };
+
+/// For a rank of `floe mpirun`: see <floe/restart.h>. After an exception of `complete_save` the program may run on.
+inline bool should_save(uint64_t step_index) { return floe_should_save(step_index) != 0; }
+inline void complete_save(bool is_valid = true) { detail::check_status(floe_complete_save(is_valid ? 1 : 0)); }
 
 }  // namespace floe

@@ -10,6 +10,7 @@
 #include "cli/job_commands.h"
 #include "cli/lifecycle_commands.h"
 #include "cli/machine_deployment.h"
+#include "cli/mpirun_command.h"
 #include "cli/node_command.h"
 #include "cli/region_commands.h"
 #include "cli/restore_command.h"
@@ -153,16 +154,14 @@ class CommandLine : public CommandParser {
     add_parsed(demo, "--steps", "N", demo_.step_count, make_count_parser(UINT32_MAX), "The model's step count");
   }
 
-  void add_job_commands() {
-    CLI::App* run = add_cluster_command("run", "Start `-- PROGRAM ARGS...` as a job and stream its output",
-                                        [this](const auto& cluster) {
-                                          run_.is_json = is_json();
-                                          run_.request.arguments = get_program_arguments();
-                                          return run_job(cluster, run_);
-                                        });
+  /// Adds a command that starts a job, with the options that `floe run` and `floe mpirun` share.
+  CLI::App* add_run_command(const std::string& name, const std::string& description, decltype(&run_job) start_job) {
+    CLI::App* run = add_cluster_command(name, description, [this, start_job](const auto& cluster) {
+      run_.is_json = is_json();
+      run_.request.arguments = get_program_arguments();
+      return start_job(cluster, run_);
+    });
     run->add_option("--name", run_.request.name, "The job's name")->type_name("JOB")->required();
-    add_parsed(run, "--tasks", "N", run_.request.task_count, make_count_parser(kMaxTaskCount), "The number of tasks")
-        ->required();
     add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all but battery nodes)");
     run->add_flag("--restartable", run_.request.is_restartable, "Tasks may repeat an interrupted step from its start");
     run->add_option("--program-file", run_.request.program_files,
@@ -181,6 +180,28 @@ class CommandLine : public CommandParser {
                   "Let tasks gain privileges from setuid programs; a restore then rolls back only each --append-file");
     run->add_flag("--no-balance", run_.request.is_balancing_disabled, "Move tasks only when nodes join or leave");
     run->add_flag("--background", run_.is_background, "Return once the job has started");
+    return run;
+  }
+
+  void add_job_commands() {
+    CLI::App* run = add_run_command("run", "Start `-- PROGRAM ARGS...` as a job and stream its output", run_job);
+    add_parsed(run, "--tasks", "N", run_.request.task_count, make_count_parser(kMaxTaskCount), "The number of tasks")
+        ->required();
+    CLI::App* mpirun = add_run_command(
+        "mpirun", "Start the MPI program `-- PROGRAM ARGS...` as a job and stream its output", run_mpi_job);
+    add_parsed(mpirun, "--ranks", "N", run_.request.task_count, make_count_parser(kMaxTaskCount), "The number of ranks")
+        ->required();
+    add_parsed(mpirun, "--state-size", "SIZE", run_.request.state_size, parse_size,
+               "The limit on the restart files of all ranks together")
+        ->required();
+    CLI::Option* save_signal =
+        add_parsed(mpirun, "--save-signal", "NAME", run_.request.save_signal, parse_save_signal,
+                   "The program writes its restart files and exits on this signal, and does not call floe_should_save");
+    mpirun
+        ->add_option("--save-check", run_.request.save_check,
+                     "Runs for each rank that has exited, and prints `saved [STEP]`, `finished` or what has failed")
+        ->type_name("COMMAND")
+        ->needs(save_signal);
 
     const auto make_control_handler = [this](wire::JobAction action) {
       return [this, action](const ClusterDirectory& cluster) {

@@ -58,7 +58,7 @@ void CommandParser::parse_arguments(int argument_count, char** arguments) {
   const auto separator = std::ranges::find(all, std::string_view("--"));
   const auto is_given = [&](std::string_view word) { return std::find(all.begin(), separator, word) != separator; };
   is_json_ = is_given("--json");  // Also for the report of a usage error.
-  if (is_given("run") && separator != all.end()) {
+  if ((is_given("run") || is_given("mpirun")) && separator != all.end()) {
     program_arguments_.assign(separator + 1, all.end());
     argument_count = static_cast<int>(separator - all.begin());
   }
@@ -66,7 +66,7 @@ void CommandParser::parse_arguments(int argument_count, char** arguments) {
   if (app_.get_subcommands().empty()) {
     throw CLI::RequiredError("A command");
   }
-  if (app_.got_subcommand("run") && program_arguments_.empty()) {
+  if ((app_.got_subcommand("run") || app_.got_subcommand("mpirun")) && program_arguments_.empty()) {
     throw CLI::RequiredError("-- PROGRAM");
   }
   if (const char* directory = std::getenv("FLOE_CLUSTER"); !cluster_path_ && directory != nullptr) {

@@ -44,7 +44,11 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
                               reply.seconds, reply.reason);
   }
   for (const std::string& job : reply.interrupted_jobs) {
-    report.text += fmt::format("job {} was cut in the middle of a step, and cannot resume from this cut\n", job);
+    report.text +=
+        std::ranges::count(reply.earlier_save_jobs, job) > 0
+            ? fmt::format("job {} completed no save for this cut, which holds only its earlier save, or its start\n",
+                          job)
+            : fmt::format("job {} was cut in the middle of a step, and cannot resume from this cut\n", job);
   }
   for (const std::string& job : reply.truncated_output_jobs) {
     report.text +=

@@ -19,6 +19,7 @@
 #include "control/cluster_record.h"
 #include "control/quorum.h"
 #include "control/timing.h"
+#include "ipc/rank_directory.h"
 
 namespace floe::cli {
 namespace {
@@ -463,6 +464,7 @@ Result<Report> bring_cluster_down(const ClusterDirectory& cluster, bool is_force
     }
   }
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, cluster.list_nodes()));
+  ipc::remove_unused_rank_directories();
   report.text += running.empty() ? "the cluster is not running\n"
                                  : fmt::format("stopped {}\n", format_count(running.size(), "node"));
   report.json["stopped_node_count"] = running.size();

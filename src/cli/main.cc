@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "cli/command_line.h"
+#include "mpi/helper_programs.h"
 
 int main(int argument_count, char** arguments) {
   // If the caller closed a standard stream, the next file to be opened must not take its place. Writes must still
@@ -14,5 +15,8 @@ int main(int argument_count, char** arguments) {
     }
   }
   // Threads of abandoned calls may still run, so no static destructor may.
+  if (const std::optional<int> exit_code = floe::mpi::run_helper_program({arguments, arguments + argument_count})) {
+    std::quick_exit(*exit_code);
+  }
   std::quick_exit(static_cast<int>(floe::cli::run_command_line(argument_count, arguments)));
 }

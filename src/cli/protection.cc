@@ -51,6 +51,24 @@ std::string describe_storage_risk(const wire::StatusReplyT& status) {
   return "";
 }
 
+/// Returns why an MPI job might not save for a freeze, or an empty string.
+std::string describe_save_risk(const wire::StatusReplyT& status) {
+  for (const auto& job : status.jobs) {
+    if (job->state != wire::JobState::kRunning || job->state_size == 0) {
+      continue;
+    }
+    if (!job->save_failure.empty()) {
+      return fmt::format("the last save of job {} did not count, since {}", job->name,
+                         make_printable(job->save_failure));
+    }
+    if (!job->has_saved) {
+      return fmt::format("job {} has not saved yet, so it may not save in time; `floe checkpoint` makes it save",
+                         job->name);
+    }
+  }
+  return "";
+}
+
 /// Returns why a freeze might fail, come too late, not be requested or have no recent cut to fall back on, or an empty
 /// string.
 std::string describe_freeze_risk(const wire::StatusReplyT& status) {
@@ -71,6 +89,9 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
   }
   if (status.predicted_freeze_seconds > status.deadline_seconds) {
     return "a freeze would take longer than the power lasts";
+  }
+  if (std::string risk = describe_save_risk(status); !risk.empty()) {
+    return risk;
   }
   if (status.may_cut_mid_step) {
     return "a freeze could not wait for the end of a job's step";
@@ -164,6 +185,10 @@ std::string describe_risk(const wire::StatusReplyT& status) {
   }
   if (!status.power) {
     return fmt::format("this node cannot tell whether the other nodes have thawed freeze {}", status.last_cut);
+  }
+  if (status.cut_health && !status.cut_health->earlier_save_jobs.empty()) {
+    return fmt::format("cut {} holds every write, but only an earlier save of job {}", status.last_cut,
+                       fmt::join(status.cut_health->earlier_save_jobs, ", "));
   }
   const std::vector<std::string> jobs = list_unresumable_jobs(status);
   return jobs.empty()

@@ -99,6 +99,12 @@ Json convert_wait_to_json(const wire::JobSummaryT& job) {
           {"reason", describe_wait(job)}};
 }
 
+Json convert_saves_to_json(const wire::JobSummaryT& job) {
+  return {{"state_size_bytes", job.state_size},
+          {"saved_step_index", job.has_saved ? Json(job.saved_step_index) : Json()},
+          {"failure", job.save_failure}};
+}
+
 std::string format_jobs(const wire::StatusReplyT& status) {
   std::vector<std::string> rows;
   for (const bool is_done : {false, true}) {
@@ -187,6 +193,11 @@ std::string describe_job(const wire::JobSummaryT& job) {
   if (job.wait_cause != wire::JobWaitCause::kNone) {
     return fmt::format("job {} is waiting at step {}: {}", job.name, job.step_index, describe_wait(job));
   }
+  if (job.state_size > 0 && job.state == wire::JobState::kRunning) {
+    return fmt::format("job {} is running at step {}{}; {}", job.name, job.step_index,
+                       job.steps_per_second > 0 ? fmt::format(", {:.4g} steps/s", job.steps_per_second) : "",
+                       job.has_saved ? fmt::format("last save: step {}", job.saved_step_index) : "no save yet");
+  }
   if (const auto& task = job.slowest_task; job.steps_per_second > 0) {
     return fmt::format("job {} is running at step {}, {:.{}f} steps/s; slowest: task {} on node {}, {:.3f} ms a step",
                        job.name, job.step_index, job.steps_per_second, job.steps_per_second < 1 ? 4 : 1, task.index(),
@@ -209,10 +220,11 @@ Json convert_to_json(const wire::JobSummaryT& job) {
           {"output_incomplete", job.has_killed_writer},
           {"untruncated_files", job.untruncated_files},
           {"steps_per_second", is_measured ? Json(job.steps_per_second) : Json()},
-          {"slowest_task", is_measured ? Json{{"index", task.index()},
-                                              {"node", to_index(task.node())},
-                                              {"compute_seconds", task.compute_seconds()}}
-                                       : Json()}};
+          {"saves", job.state_size > 0 ? convert_saves_to_json(job) : Json()},
+          {"slowest_task", is_measured && job.state_size == 0 ? Json{{"index", task.index()},
+                                                                     {"node", to_index(task.node())},
+                                                                     {"compute_seconds", task.compute_seconds()}}
+                                                              : Json()}};
 }
 
 Json convert_to_json(const std::vector<std::unique_ptr<wire::JobSummaryT>>& jobs) {

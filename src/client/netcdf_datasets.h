@@ -2,6 +2,8 @@
 // libnetcdf needs help with both: a Zarr or diskless dataset has no descriptor, and no dataset is closed at the exit.
 #pragma once
 
+#include "base/result.h"
+
 namespace floe {
 
 /// Whether a shared libnetcdf has a dataset open.
@@ -9,5 +11,8 @@ bool has_open_datasets();
 
 /// Closes the datasets that the program has left open.
 void close_datasets();
+
+/// Writes the buffers of the open datasets to their files.
+Result<> sync_datasets();
 
 }  // namespace floe

@@ -227,6 +227,8 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.migration_stripe_count = migration.stripe_count;
   report.migrated_stripe_count = migration.done_count;
   report.task_count = jobs_.get_task_count();
+  report.save_page_count = count_pages(jobs_.sum_save_bytes(false));
+  report.reserved_page_count = count_pages(jobs_.sum_save_bytes(true));
   if (heartbeat.include_jobs) {
     for (wire::JobSummaryT& job : jobs_.list_jobs()) {
       report.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
@@ -350,6 +352,7 @@ Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJob
   }
   wire::HoldJobsReplyT reply;
   reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)));
+  reply.save_failures = jobs_.list_failed_saves();
   for (const auto& [name, timing] : jobs_.list_step_timings()) {
     reply.timings.push_back(std::make_unique<wire::JobTimingT>(wire::JobTimingT{
         .name = name, .step_seconds = to_seconds(timing.step_time), .wait_seconds = to_seconds(timing.wait_time)}));

@@ -156,6 +156,8 @@ class TaskLauncher {
   /// Deletes the job's undo logs before `first_version`. May never complete.
   virtual Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) = 0;
 
+  /// The bytes that the restart directories of MPI ranks can still take.
+  virtual uint64_t measure_free_memory() const { return UINT64_MAX; }
   /// The numbers of this machine's cores on which tasks may run, in ascending order.
   virtual std::vector<uint32_t> list_cores() const = 0;
   /// The processes of the job that have not exited, by ascending task index.

@@ -39,13 +39,16 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   if (const auto stored = std::move(record_.output)) {
     output_ = OutputLog(*stored);
   }
+  if (record_.saves) {
+    load_saves();
+  }
   if (std::exchange(record_.repeats_step, false) || !std::exchange(record_.interrupted_line_hashes, {}).empty()) {
     output_.flush_all_tasks();
     output_.append_notice(
         fmt::format("a cut interrupted step {}, which runs again and may repeat its lines", record_.step_index));
   }
   set_reader_connected(true);
-  record_.is_file_version_stale |= !runtime_.is_stopped;
+  record_.is_file_version_stale |= !runtime_.is_stopped && !record_.saves;
   if (record_.state != JobState::kRunning && record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
@@ -107,7 +110,7 @@ bool Job::can_save_as_unstarted() const {
 
 bool Job::must_stop() const {
   return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested ||
-         runtime_.is_rebalance_requested ||
+         runtime_.is_rebalance_requested || get_stop_outcome() != wire::SaveOutcome::kNone ||
          (record_.request->replaces_processes && record_.step_index > release_step_index_);
 }
 
@@ -133,7 +136,9 @@ void Job::advance_running_job() {
       return;
     }
   }
-  if (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested) {
+  // An MPI job ends its step only when it is asked to yield.
+  const bool must_move = runtime_.is_rebalance_requested || (record_.saves && runtime_.is_pause_requested);
+  if (home_.is_holding_job(record_.request->name) || (must_move && !save_retry_timer_.is_pending())) {
     step_timer_.record_stop_request(clock_.now());
     yield_schedule_.start_schedule();
     stop_if_yielded();
@@ -213,10 +218,11 @@ void Job::advance_stopped_job() {
   if (is_awaiting_processes()) {
     return;
   }
-  if (runtime_.is_pause_requested && !runtime_.is_yielded) {
+  if (runtime_.is_pause_requested && !runtime_.is_yielded && can_end_processes()) {
     runtime_.next_state = JobState::kPaused;
     advance_job();
-  } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home() : runtime_.is_rebalance_requested) {
+  } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home()
+                            : runtime_.is_rebalance_requested && can_end_processes()) {
     place_job().detach();
   } else if (home_.is_holding_job(record_.request->name) && must_close_files()) {
     if (!is_listing_files_) {
@@ -232,6 +238,10 @@ void Job::advance_stopped_job() {
     }
     if (record_.is_moving) {
       start_moved_tasks().detach();
+    } else if (must_measure_saved_files()) {
+      if (!is_measuring_save_) {
+        measure_saved_files().detach();
+      }
     } else if (runtime_.streaming_nodes.empty() && runtime_.fetching_nodes.empty()) {
       release_stopped_job();
     } else if (!is_awaiting_pages_) {
@@ -362,6 +372,12 @@ void Job::handle_event(const wire::TaskEventT& event) {
     case wire::TaskEventKind::kFileUnflushed:
       handle_file_event(event);
       break;
+    case wire::TaskEventKind::kRanksAdvanced:
+    case wire::TaskEventKind::kSaveCompleted:
+    case wire::TaskEventKind::kSaveUnchanged:
+    case wire::TaskEventKind::kSaveFailed:
+      handle_save_event(event);
+      break;
     case wire::TaskEventKind::kConnected:
       record_.has_connected = true;
       break;
@@ -405,7 +421,11 @@ bool Job::has_task_with(TaskProgress progress) const {
 
 wire::JobSummaryT Job::get_summary() const {
   wire::JobSummaryT summary = summarize_record(record_);
-  placer_.add_speed(summary);
+  if (!record_.saves) {
+    placer_.add_speed(summary);
+  } else if (!runtime_.is_stopped) {
+    summary.steps_per_second = rank_step_rate_;
+  }
   summary.seconds_since_step = to_seconds(clock_.now() - progress_time_);
   if (is_awaiting_pages_) {
     summary.wait_cause = wire::JobWaitCause::kMovedPages;
@@ -438,6 +458,7 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
     record.repeats_step = record.state == JobState::kRunning;
   }
   capture_file_version(record);
+  capture_saves(record);
   return record;
 }
 

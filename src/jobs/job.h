@@ -63,6 +63,8 @@ class Job : public AsyncScope {
   }
   /// Whether a checkpoint need not wait for the job, because it has run without reading or changing the space.
   bool can_save_as_unstarted() const;
+  /// Empty unless this is an MPI job that has stopped after a save that failed.
+  std::string describe_failed_save() const;
   StepTiming get_step_timing() const { return step_timer_.estimate_timing(clock_.now()); }
   bool is_assigning() const { return is_placing_ || is_assigning_; }
   /// Unlike the summary of the record, it includes the measured speed.
@@ -286,6 +288,24 @@ class Job : public AsyncScope {
   /// For a job that is done: undoes the rollback to an earlier cut. Never fails.
   Future<> roll_back_final_files();
 
+  // job_saves.cc: MPI jobs.
+  /// The version of a cut or a rollback at this time.
+  FileVersion get_file_version() const;
+  wire::SaveOutcome get_stop_outcome() const;
+  /// Whether the ranks have run, or have written files, since the job's last completed save.
+  bool is_past_save() const;
+  /// Whether a stopped job loses no work if its processes end.
+  bool can_end_processes() const;
+  void handle_save_event(const wire::TaskEventT& event);
+  /// Called at the end of each step.
+  void end_save_attempt();
+  /// Whether the ranks must wait for `measure_saved_files`, which gives later cuts the sizes of the append-only files.
+  bool must_measure_saved_files() const;
+  Future<> measure_saved_files();
+  void capture_saves(wire::JobRecordT& record) const;
+  /// Called when the record may come from a cut.
+  void load_saves();
+
   wire::Messenger& messenger_;
   Clock& clock_;
   JobCluster& cluster_;
@@ -348,6 +368,14 @@ class Job : public AsyncScope {
   bool has_unawaited_exit_ = true;
   /// All tasks have ended the step, and `complete_step` waits for `must_await_exit`.
   bool is_step_end_pending_ = false;
+
+  /// Pending while a move or a pause must not ask for another save.
+  Timer save_retry_timer_{clock_};
+  bool is_first_save_requested_ = false;
+  bool is_measuring_save_ = false;
+  std::optional<uint64_t> measured_save_round_;
+  /// In steps per second, between the last two reports.
+  double rank_step_rate_ = 0;
 
   /// The last host of each child's subtree, which is a range of the ascending hosts.
   absl::btree_map<NodeId, NodeId> last_host_by_child_;

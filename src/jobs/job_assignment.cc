@@ -164,7 +164,7 @@ Future<> Job::place_job() {
   runtime_.is_rebalance_requested = false;
   if (Result<std::vector<wire::TaskRecord>> tasks = placer_.plan_placement()) {
     const bool has_processes = !runtime_.needs_launch && !hosts_.empty();
-    runtime_.needs_launch = !has_processes || *tasks != record_.tasks;
+    runtime_.needs_launch = !has_processes || *tasks != record_.tasks || record_.saves != nullptr;
     if (has_processes && *tasks != record_.tasks) {
       record_.is_moving = true;
       std::ranges::copy(placer_.stream_pages(*tasks), std::back_inserter(runtime_.streaming_nodes));
@@ -199,6 +199,9 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   is_starting_tasks_ = false;
   start_timer_.cancel();
   runtime_.has_neighbors = false;
+  if (record_.saves) {
+    record_.saves->stop_outcome = wire::SaveOutcome::kNone;
+  }
   notify_if_output_unblocked();
   const AsyncMutex::Lock lock = co_await host_mutex_.lock();
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);

@@ -42,7 +42,10 @@ void Job::release_stopped_job() {
   step_timer_.record_release(clock_.now());
   release_time_ = clock_.now();
   release_step_index_ = record_.step_index;
-  record_.is_file_version_stale = true;
+  record_.is_file_version_stale = !record_.saves;
+  if (record_.saves) {
+    record_.saves->stop_outcome = wire::SaveOutcome::kNone;
+  }
   file_closing_ = FileClosing::kNotDone;
   unflushed_files_.clear();
   runtime_.is_stopped = false;

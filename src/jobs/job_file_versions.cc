@@ -33,9 +33,7 @@ std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& 
 
 }  // namespace
 
-FileVersion Job::get_write_version() const {
-  return make_write_version(messenger_.get_generation(), cluster_.get_epoch());
-}
+FileVersion Job::get_write_version() const { return get_file_version() + 1; }
 
 void Job::handle_file_event(const wire::TaskEventT& event) {
   switch (event.kind) {
@@ -182,7 +180,7 @@ Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
   wire::RollBackFilesRequestT request;
   request.directories = make_directories(record_);
   request.target_version = record_.file_version;
-  request.own_version = make_file_version(messenger_.get_generation(), cluster_.get_epoch());
+  request.own_version = get_file_version();
   request.is_listing_only = record_.is_file_version_stale;
   request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);
   const auto call_host = [&](NodeId host) {

@@ -62,7 +62,7 @@ Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction 
 }
 
 Future<> Job::measure_files(Duration timeout) {
-  if (record_.append_files.empty() || !can_resume(record_.state)) {
+  if (record_.append_files.empty() || !can_resume(record_.state) || is_past_save()) {
     co_return Ok{};
   }
   // A file that is being truncated keeps its size, whether the hosts see it before or after that.

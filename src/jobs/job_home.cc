@@ -148,6 +148,16 @@ std::map<std::string, StepTiming> JobHome::list_step_timings() const {
   return timings;
 }
 
+std::vector<std::string> JobHome::list_failed_saves() const {
+  std::vector<std::string> failures;
+  for (const auto& [name, job] : jobs_) {
+    if (std::string failure = job->describe_failed_save(); !failure.empty() && state_.is_holding_job(name)) {
+      failures.push_back(std::move(failure));
+    }
+  }
+  return failures;
+}
+
 void JobHome::release_jobs() {
   state_.is_holding = false;
   advance_jobs();

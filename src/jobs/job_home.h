@@ -31,6 +31,7 @@ class JobHome : public AsyncScope {
 
   Future<std::vector<std::string>> hold_jobs(Duration timeout);
   std::map<std::string, StepTiming> list_step_timings() const;
+  std::vector<std::string> list_failed_saves() const;
   void release_jobs();
   void set_hold_scope(std::vector<std::string> names);
   Future<> measure_files(Duration timeout);

@@ -97,6 +97,11 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
     }
     return !job.is_assigning();
   }
+  if (is_started && record.state == JobState::kRunning && !job.is_pause_requested() && record.saves &&
+      !record.saves->failure.empty()) {
+    return make_error(ErrorCode::kConflict, "job '{}' runs on, since it did not save: {}", record.request->name,
+                      record.saves->failure);
+  }
   job.request_pause();
   return record.state == JobState::kPaused;
 }

@@ -31,7 +31,8 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
     return make_error(ErrorCode::kInvalidArgument, "program '{}' must be an absolute path, with an argument 0",
                       request.program);
   }
-  std::vector<std::string_view> strings{request.program, request.working_directory, request.mount_point};
+  std::vector<std::string_view> strings{request.program, request.working_directory, request.mount_point,
+                                        request.mpi_launcher, request.save_check};
   strings.insert(strings.end(), request.arguments.begin(), request.arguments.end());
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
   strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());
@@ -83,6 +84,11 @@ Result<> validate_run_request(const wire::RunJobRequestT& request) {
     return make_error(ErrorCode::kInvalidArgument, "{} append-only files have {} sizes", request.append_files.size(),
                       request.append_file_sizes.size());
   }
+  if (request.mpi_launcher.empty() != (request.state_size == 0) ||
+      (request.state_size > 0 &&
+       (!request.is_restartable || (request.save_signal != 0 && !request.replaces_processes)))) {
+    return make_error(ErrorCode::kInvalidArgument, "the MPI options of job '{}' contradict each other", request.name);
+  }
   absl::btree_set<NodeId> nodes;
   for (const NodeId node : request.nodes) {
     if (!nodes.insert(node).second) {
@@ -113,7 +119,8 @@ Result<> validate_record(const wire::JobRecordT& record) {
   const auto is_valid = [](const wire::TaskRecord& task) { return task.progress() <= wire::TaskProgress::kExited; };
   if (record.state > wire::JobState::kFailed || record.tasks.size() != record.request->task_count ||
       !std::ranges::all_of(record.tasks, is_valid) ||
-      record.append_files.size() != record.request->append_files.size()) {
+      record.append_files.size() != record.request->append_files.size() ||
+      (record.saves != nullptr) != (record.request->state_size > 0)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the record of job '{}' has an invalid state, task list or file list", record.request->name);
   }
@@ -132,6 +139,9 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
   for (const uint64_t size : request.append_file_sizes) {
     record.append_files.push_back(std::make_unique<wire::AppendFileRecordT>(wire::AppendFileRecordT{.size = size}));
   }
+  if (request.state_size > 0) {
+    record.saves = std::make_unique<wire::SaveRecordT>();
+  }
   if (request.is_attached) {
     record.output = std::make_unique<wire::StoredOutputT>();
     record.output->reader_cursor = 0;
@@ -141,14 +151,20 @@ wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJo
 }
 
 wire::JobSummaryT summarize_record(const wire::JobRecordT& record) {
+  const wire::SaveRecordT saves = record.saves ? *record.saves : wire::SaveRecordT();
   return {.id = record.id,
           .name = record.request->name,
           .state = record.state,
-          .step_index = record.step_index,
+          .step_index = record.saves ? saves.rank_step_index : record.step_index,
           .task_count = record.request->task_count,
           .reason = record.state == wire::JobState::kRunning ? "" : record.reason,
           .has_killed_writer = record.has_killed_writer,
-          .is_removed = record.is_removed};
+          .is_removed = record.is_removed,
+          .state_size = record.request->state_size,
+          .has_saved = saves.has_saved,
+          .saved_step_index = saves.saved_step_index,
+          .save_failure = saves.failure,
+          .is_save_behind = saves.is_behind};
 }
 
 void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress) {

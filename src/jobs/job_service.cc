@@ -31,6 +31,8 @@ Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout) { retur
 
 std::map<std::string, StepTiming> JobService::list_step_timings() const { return home_->list_step_timings(); }
 
+std::vector<std::string> JobService::list_failed_saves() const { return home_->list_failed_saves(); }
+
 void JobService::release_jobs() { home_->release_jobs(); }
 
 void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }
@@ -64,6 +66,8 @@ std::vector<wire::JobSummaryT> JobService::list_jobs() const { return home_->lis
 
 // A node whose tasks have exited reports one until their home has released it, so a node that reports none can be lost.
 uint32_t JobService::get_task_count() const { return std::max<uint32_t>(host_->get_task_count(), host_->has_groups()); }
+
+uint64_t JobService::sum_save_bytes(bool omits_requested) const { return host_->sum_save_bytes(omits_requested); }
 
 Duration JobService::get_boundary_delay() const { return host_->get_boundary_delay(); }
 

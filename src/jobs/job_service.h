@@ -34,6 +34,8 @@ class JobService : public AsyncScope {
   void release_jobs();
   /// By name, for the running jobs whose home is this node.
   std::map<std::string, StepTiming> list_step_timings() const;
+  /// As `HoldJobsReply.save_failures`.
+  std::vector<std::string> list_failed_saves() const;
   /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
   void set_hold_scope(std::vector<std::string> names);
 
@@ -79,6 +81,9 @@ class JobService : public AsyncScope {
   Duration get_boundary_delay() const;
   /// The same for a request within `lead_time` from now, which may need only the rest of the current step.
   Duration predict_boundary_wait(Duration lead_time) const;
+  /// The bytes that the next saves of this node's MPI ranks will write. With `omits_requested`, only if not yet asked
+  /// to.
+  uint64_t sum_save_bytes(bool omits_requested) const;
 
  private:
   TaskLauncher& launcher_;

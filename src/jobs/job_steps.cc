@@ -25,11 +25,14 @@ void Job::advance_step_index(uint64_t step_index) {
     record_.step_index = step_index;
     progress_time_ = clock_.now();
     record_.started_tasks.clear();
+    if (record_.saves) {
+      end_save_attempt();
+    }
   }
 }
 
 uint64_t Job::get_window_size() const {
-  if (record_.request->replaces_processes) {
+  if (record_.request->replaces_processes || record_.saves) {
     return 1;
   }
   if (runtime_.has_neighbors) {

@@ -60,6 +60,14 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   set_variable(command.environment, kTaskIndexVariable, index_);
   set_variable(command.environment, kTaskCountVariable, request.task_count);
   set_variable(command.environment, kTaskTokenVariable, token_);
+  is_rank_ = request.state_size > 0;
+  if (is_rank_) {
+    command.program = kRankAgentProgram;
+    command.arguments.insert(
+        command.arguments.begin(),
+        {kRankAgentName, request.mpi_launcher, fmt::to_string(request.state_size), fmt::to_string(request.save_signal),
+         request.save_check, request.replaces_processes ? "1" : "0", request.program});
+  }
   TaskCallbacks callbacks;
   callbacks.on_output = [this](bool is_stderr, std::string_view text) {
     reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
@@ -128,6 +136,9 @@ void LocalTask::set_file_version(FileVersion version) {
 }
 
 OpenFiles LocalTask::list_open_files() const {
+  if (is_rank_) {
+    return {};  // A rank flushes its files at each save.
+  }
   if (stage_ == Stage::kRetired) {
     return closing_files_;
   }
@@ -200,8 +211,10 @@ void LocalTask::report_exit(ExitStatus status) {
 }
 
 void LocalTask::report_failure(std::string_view cause) {
-  const std::string reason = fmt::format("task {} on node {} {} {} step {}", index_, node_, cause,
-                                         stage_ == Stage::kDone ? "after its last step," : "in", get_step_index());
+  const std::string reason =
+      is_rank_ ? fmt::format("rank {} on node {} {}", index_, node_, cause)
+               : fmt::format("task {} on node {} {} {} step {}", index_, node_, cause,
+                             stage_ == Stage::kDone ? "after its last step," : "in", get_step_index());
   if (start_reply_) {
     std::exchange(start_reply_, {})->set(Error{ErrorCode::kConflict, reason});
   } else {
@@ -259,7 +272,7 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
   }
   // A checkpoint replaces this process, unless the next one would erase a file. Trying that now costs no record.
-  if (stage_ == Stage::kStarting && process_ && !std::exchange(has_checked_start_, true) &&
+  if (stage_ == Stage::kStarting && process_ && !is_rank_ && !std::exchange(has_checked_start_, true) &&
       process_->list_open_files().has_untested_file) {
     is_trial_ending_ = true;
     kill_timer_.start(kFileClosingTimeout, [this] { process_->kill(); });
@@ -323,6 +336,25 @@ Future<> LocalTask::report_connection() {
   }
   reports_.push_event(index_, wire::TaskEventKind::kConnected);
   return reports_.flush_events();
+}
+
+Future<> LocalTask::handle_rank_report(const wire::ReportRanksRequestT& report) {
+  if (stage_ != Stage::kStepping || report.outcome > wire::SaveOutcome::MAX || !(report.save_seconds >= 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "task {} is not inside a step, or its report is invalid", index_);
+  }
+  save_delay_ = from_seconds(std::min(report.save_seconds, to_seconds(24h)));
+  save_bytes_ = report.save_bytes;
+  drain_output();
+  if (index_ != 0) {
+    return Ok{};
+  }
+  if (report.outcome != wire::SaveOutcome::kNone) {
+    const int kind = static_cast<int>(wire::TaskEventKind::kRanksAdvanced) + static_cast<int>(report.outcome);
+    reports_.push_event(index_, static_cast<wire::TaskEventKind>(kind), report.failure, report.step_index);
+  } else if (report.has_step && std::exchange(reported_rank_step_, report.step_index) != report.step_index) {
+    reports_.push_event(index_, wire::TaskEventKind::kRanksAdvanced, {}, report.step_index);
+  }
+  return Ok{};
 }
 
 void LocalTask::start_cut_callback() {

@@ -60,6 +60,10 @@ class LocalTask {
   Future<> handle_end_request(const std::string& failure_cause);
   Future<> handle_drain_request();
   Future<> report_connection();
+  Future<> handle_rank_report(const wire::ReportRanksRequestT& report);
+  // As in the last such report.
+  Duration get_save_delay() const { return save_delay_; }
+  std::optional<uint64_t> get_save_bytes() const { return save_bytes_; }
 
   /// Does nothing if the process has set no cut callback.
   void start_cut_callback();
@@ -117,6 +121,11 @@ class LocalTask {
   std::string working_directory_;
   /// The files that a retired process may not have closed yet.
   OpenFiles closing_files_;
+  /// The process is the agent of an MPI rank.
+  bool is_rank_ = false;
+  Duration save_delay_{};
+  std::optional<uint64_t> save_bytes_;
+  std::optional<uint64_t> reported_rank_step_;
   TimePoint done_time_;
   std::optional<Promise<>> start_reply_;
   std::optional<PendingJoin> join_;

@@ -9,6 +9,7 @@ PlacementAgent::PlacementAgent(wire::Router& router, const TaskLauncher& launche
       [&launcher, &cluster, &host](NodeId /*home*/, const auto& request) -> Future<wire::HostSurveyT> {
         wire::HostSurveyT survey = cluster.survey_node(request.job_id);
         survey.cores = launcher.list_cores();
+        survey.free_memory_bytes = launcher.measure_free_memory();
         survey.other_task_count = host.get_task_count() - host.get_job_task_count(request.job_id);
         for (const TaskProcessStatus& process : launcher.list_processes(request.job_id)) {
           survey.processes.emplace_back(process.used_core_count, process.task_index, process.process_id);

@@ -77,6 +77,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
     // A process that an earlier StartTasksRequest still waits for is replaced, since nobody would learn of its failure.
     const auto found = previous_tasks.find(assigned.index());
     auto previous = found != previous_tasks.end() && found->second->is_stepping() && !request_.replaces_processes &&
+                            request_.state_size == 0 &&
                             std::ranges::count(assignment.closing_tasks, assigned.index()) == 0
                         ? previous_tasks.extract(found)
                         : Tasks::node_type();
@@ -279,12 +280,31 @@ TimePoint TaskGroup::get_yield_poll_time() const {
 }
 
 Duration TaskGroup::get_boundary_delay() const {
+  if (request_.state_size > 0) {
+    Duration delay{};
+    for (const auto& [index, task] : tasks_) {
+      delay = std::max(delay, task->get_save_delay());
+    }
+    return delay;
+  }
   return std::max(estimator_.get_delay(clock_.now(), get_yield_poll_time()) + get_drift_delay(), get_exit_delay());
 }
 
 Duration TaskGroup::predict_boundary_wait(Duration lead_time) const {
+  if (request_.state_size > 0) {
+    return get_boundary_delay();
+  }
   return std::max(estimator_.predict_wait(clock_.now(), lead_time, get_yield_poll_time()) + get_drift_delay(),
                   get_exit_delay());
+}
+
+uint64_t TaskGroup::sum_save_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [index, task] : tasks_) {
+    byte_count +=
+        std::min(task->get_save_bytes().value_or(request_.state_size / request_.task_count), request_.state_size);
+  }
+  return byte_count;
 }
 
 LocalTask* TaskGroup::find_task(uint64_t token) const {

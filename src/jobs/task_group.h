@@ -57,6 +57,9 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
+  /// 0 unless it is an MPI job.
+  uint64_t sum_save_bytes() const;
+  bool is_yield_requested() const { return yield_request_ && yield_request_->should_yield; }
 
  private:
   /// By task index.

@@ -155,6 +155,8 @@ void TaskHost::serve_task_requests() {
   serve_task_request<wire::EndTaskRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
     return task.handle_end_request(request.failure_cause);
   });
+  serve_task_request<wire::ReportRanksRequestT>(
+      [](LocalTask& task, ClientId /*client*/, const auto& request) { return task.handle_rank_report(request); });
   serve_task_request<wire::DrainOutputRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.handle_drain_request(); });
   serve_task_request<wire::EndCutCallbackRequestT>(
@@ -232,6 +234,14 @@ uint32_t TaskHost::get_task_count() const {
     count += group->get_task_count();
   }
   return count;
+}
+
+uint64_t TaskHost::sum_save_bytes(bool omits_requested) const {
+  uint64_t byte_count = 0;
+  for (const auto& [job_id, group] : groups_) {
+    byte_count += omits_requested && group->is_yield_requested() ? 0 : group->sum_save_bytes();
+  }
+  return byte_count;
 }
 
 Duration TaskHost::get_boundary_delay() const {

@@ -27,6 +27,7 @@ class TaskHost : public AsyncScope {
   }
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
+  uint64_t sum_save_bytes(bool omits_requested) const;
 
  private:
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);

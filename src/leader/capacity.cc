@@ -79,7 +79,8 @@ Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeRep
   bool is_saturated = false;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    const uint64_t page_count = report.*dirty_count + (added_credit.contains(node) ? added_credit.at(node) : 0);
+    const uint64_t page_count = report.*dirty_count + (added_credit.contains(node) ? added_credit.at(node) : 0) +
+                                (dirty_count == &wire::NodeReportT::dirty_count ? 0 : report.save_page_count);
     loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate),

@@ -94,6 +94,11 @@ Future<bool> CheckpointHold::wait_for_jobs(std::vector<NodeId> nodes, Duration r
     co_return false;
   }
   record_replies(*replies);
+  for (const wire::HoldJobsReplyT& reply : *replies) {
+    if (!reply.save_failures.empty()) {
+      co_return Error{ErrorCode::kConflict, reply.save_failures.front()};
+    }
+  }
   if (!unheld_since_.empty()) {
     obstacle_ = fmt::format("job {} has not ended its step", fmt::join(std::views::keys(unheld_since_), ", "));
   }

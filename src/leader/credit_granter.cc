@@ -14,6 +14,12 @@ namespace {
 /// One heartbeat collects the demand, the next revokes unused credit, and the last grants it.
 constexpr int kRevisionRoundCount = 3;
 
+/// Returns what the saves of MPI jobs leave of `page_count`. Each of `node_count` nodes keeps the least credit.
+uint64_t subtract_reserve(uint64_t page_count, uint64_t reserved_count, size_t node_count) {
+  return page_count -
+         std::min(reserved_count, page_count - std::min<uint64_t>(page_count, kMinCreditPageCount * node_count));
+}
+
 /// Whether no cut, migration or stalled writer needs the disks.
 bool are_disks_idle(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
@@ -27,10 +33,11 @@ bool are_disks_idle(const LeaderContext& context) {
 
 CreditDemand CreditGranter::get_demand(NodeId node, const NodeGrants& grants) const {
   const wire::NodeReportT& report = context_.monitor.get_report(node);
+  const uint64_t max_credit = subtract_reserve(report.max_credit_count, report.reserved_page_count, 1);
   return {.dirty_count = report.dirty_count,
           .held_count = std::max(report.dirty_limit_count, grants.highest_unconfirmed.count),
           .previous_grant = grants.last.count,
-          .max_credit = std::min<uint64_t>(report.max_credit_count, std::numeric_limits<uint32_t>::max()),
+          .max_credit = std::min<uint64_t>(max_credit, std::numeric_limits<uint32_t>::max()),
           .is_short = report.is_short_of_credit,
           .working_set_count = report.working_set_count};
 }
@@ -51,7 +58,13 @@ uint64_t CreditGranter::update_time_limit(StableLimit& stable_limit, std::span<c
 
 uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& space) const {
   const double space_limit = static_cast<double>(space.reservable_bytes) / (get_amplification(context_) * kPageSize);
-  return std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit));
+  const std::vector<NodeId> nodes = list_participants(context_.get_record());
+  uint64_t reserved_count = 0;
+  for (const NodeId node : nodes) {
+    reserved_count += context_.monitor.get_report(node).reserved_page_count;
+  }
+  return subtract_reserve(std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit)),
+                          reserved_count, nodes.size());
 }
 
 void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time) {

@@ -19,6 +19,9 @@ class CreditGranter : public AsyncScope {
   PageCounts forecast_credit() const;
   /// Sends heartbeats ahead of their period, and completes when the grants reflect the demand at the time of the call.
   Future<> revise_grants();
+  /// The pages that may be dirty at once if the disks have room, and the time in which they are flushed.
+  uint64_t get_time_limit() const { return time_limit_.get_value(); }
+  Duration get_flush_time() const { return flush_time_; }
   /// Grants credit for only `fraction` of the cluster's drain rate, because some holders are about to leave.
   void set_rate_fraction(double fraction) { rate_fraction_ = fraction; }
 
@@ -39,7 +42,7 @@ class CreditGranter : public AsyncScope {
   uint64_t count_pages_in_time(Duration flush_time, size_t node_count) const;
   /// Updates `stable_limit`, and returns its value, or less if `max_flush_time_` requires that.
   uint64_t update_time_limit(StableLimit& stable_limit, std::span<const CreditDemand> demands) const;
-  /// The part of `time_limit` that the disks have room for.
+  /// The part of `time_limit` that the disks have room for, and that the saves of MPI jobs leave.
   uint64_t get_total_credit(uint64_t time_limit, const DiskSpace& space) const;
   Future<> run_revisions();
 

@@ -60,8 +60,11 @@ wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
     if (job->is_output_truncated) {
       reply.truncated_output_jobs.push_back(job->name);
     }
-    if (job->state == wire::JobState::kInterrupted) {
+    if (job->state == wire::JobState::kInterrupted || job->is_save_behind) {
       reply.interrupted_jobs.push_back(job->name);
+    }
+    if (job->is_save_behind) {
+      reply.earlier_save_jobs.push_back(job->name);
     }
   }
   return reply;

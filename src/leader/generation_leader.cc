@@ -8,6 +8,7 @@
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
+#include "leader/save_admission.h"
 #include "leader/status.h"
 
 namespace floe {
@@ -55,6 +56,7 @@ Future<> GenerationLeader::start() {
   is_serving_ = true;
   run_in_background("scheduling checkpoints", cuts_.run());
   run_in_background("probing the links", link_probes_.run());
+  run_in_background("deleting the regions of ended jobs", regions_.run());
   run_in_background("reclaiming disk space", reclaimer_.run());
   run_in_background("expiring orphaned exports", expire_orphaned_leases(*this, context_, reclaimer_));
   run_in_background("publishing the manifests of idle writers", publisher_.run());
@@ -153,6 +155,9 @@ void GenerationLeader::serve_requests() {
     reclaimer_.request_sweep();
     return LeaseGranter::answer_as_leader<Ok>(*this, leases_,
                                               [this, request] { return regions_.delete_region(request); });
+  });
+  messenger_.serve<wire::CheckSavesRequestT>([this](NodeId /*sender*/, auto request) {
+    return check_saves_fit(*this, context_, credit_, regions_, std::move(request));
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {

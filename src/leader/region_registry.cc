@@ -107,7 +107,8 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
                                                                          .is_incomplete = request.must_create,
                                                                          .element_type = request.element_type,
                                                                          .shape = request.shape,
-                                                                         .is_column_major = request.is_column_major}));
+                                                                         .is_column_major = request.is_column_major,
+                                                                         .is_owned_by_job = request.is_owned_by_job}));
   if (request.job_id != 0) {
     record.regions.back()->job_ids = {request.job_id};
   }
@@ -231,6 +232,13 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   // The generation outlives a reboot of most controllers. If their seals time out, the other nodes have the region.
   co_await context_.writer.seal_on_controllers().as_result();
   co_return Ok{};
+}
+
+Future<> RegionRegistry::check_room(uint64_t size) {
+  const wire::OpenRegionRequestT request{.name = "of the saves", .size = size};
+  co_await wait_for_disk_sizes(request);
+  ClusterRecord record = context_.get_record();
+  co_return add_region(record, request, measure_disk_space(context_));
 }
 
 Future<> RegionRegistry::wait_for_disk_sizes(wire::OpenRegionRequestT request) {
@@ -400,6 +408,33 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
       list_participants(context_.get_record()), kAnswerTimeout, context_.broadcaster.gather(stop_request, kForever));
   co_await permit->make_preemptible(std::move(freeing)).as_result();
   co_return Ok{};
+}
+
+Future<> RegionRegistry::delete_regions_of_ended_jobs() {
+  const AsyncMutex::Lock lock = co_await cleanup_mutex_.lock();
+  std::vector<wire::DeleteRegionRequestT> requests;
+  for (const auto& region : context_.get_record().regions) {
+    if (region->is_owned_by_job && std::ranges::none_of(region->job_ids, [this](uint64_t job_id) {
+          return is_job_unfinished(context_.get_record(), job_id);
+        })) {
+      requests.push_back({.name = region->name, .must_be_unused = true, .known_creation_id = region->creation_id});
+    }
+  }
+  for (const wire::DeleteRegionRequestT& request : requests) {
+    co_await delete_region(request);
+  }
+  co_return Ok{};
+}
+
+Future<> RegionRegistry::run() {
+  while (true) {
+    Future<> change = context_.writer.wait_for_change();
+    const Result<> result = co_await delete_regions_of_ended_jobs().as_result();
+    if (!result) {
+      change = sleep_for(context_.clock, kRetryDelay);
+    }
+    co_await std::move(change);
+  }
 }
 
 Future<> RegionRegistry::admit_change(wire::RequestTicket ticket) {

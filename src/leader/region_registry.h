@@ -15,6 +15,12 @@ class RegionRegistry : public AsyncScope {
   Future<> complete_import(wire::CompleteImportRequestT request);
   /// Deletes at a stop point, so that no message about the region's pages is in flight.
   Future<> delete_region(wire::DeleteRegionRequestT request);
+  /// Fails, with the figures, if the disks have no room for another region of `size` bytes.
+  Future<> check_room(uint64_t size);
+  /// Deletes those that have `is_owned_by_job`.
+  Future<> delete_regions_of_ended_jobs();
+  /// Does that after each change of the record.
+  Future<> run();
 
  private:
   /// Unless `replaced_import_id` is 0, first deletes the incomplete region that this import has left.
@@ -35,6 +41,7 @@ class RegionRegistry : public AsyncScope {
 
   const LeaderContext& context_;
   StopController& stops_;
+  AsyncMutex cleanup_mutex_;
   AsyncMutex job_mutex_;  ///< All tasks of a job open a region at once, and only the first updates the record.
 };
 

@@ -48,6 +48,8 @@ wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::St
   for (const auto& job : cut.jobs) {
     if (job->state == wire::JobState::kInterrupted) {
       health.interrupted_jobs.push_back(job->name);
+    } else if (job->is_save_behind) {
+      health.earlier_save_jobs.push_back(job->name);
     }
   }
   return health;

@@ -2,6 +2,7 @@
 
 #include "control/timing.h"
 #include "leader/status.h"
+#include "wire/mpi.fbs.h"
 
 namespace floe {
 namespace {
@@ -26,6 +27,7 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
   forward<wire::ListCutsRequestT, wire::ListCutsReplyT>(kQuickRequestTimeout);
   forward<wire::RevokeRequestT>(kQuickRequestTimeout);
   forward<wire::PinCutRequestT>(kQuickRequestTimeout);
+  forward<wire::CheckSavesRequestT>(kForever);
   forward<wire::VerifyRequestT, wire::VerifyReplyT>(kForever);
 }
 

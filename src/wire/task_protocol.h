@@ -16,6 +16,11 @@ inline constexpr const char* kTaskTokenVariable = "FLOE_TASK_TOKEN";
 /// "PATH INODE PATH INODE" of the pipes from which the node reads the task's stdout and stderr.
 inline constexpr const char* kOutputPipesVariable = "FLOE_TASK_OUTPUT";
 
+/// The task of an MPI rank is the node's own program, with this argument 0. Its other arguments are the job's
+/// `mpi_launcher`, `state_size`, `save_signal`, `save_check`, `replaces_processes`, `program` and `arguments`.
+inline constexpr const char* kRankAgentProgram = "/proc/self/exe";
+inline constexpr const char* kRankAgentName = "floe-mpi-agent";
+
 /// A longer reduction takes several requests, so that it does not delay other control messages.
 inline constexpr size_t kMaxCollectiveValueCount = 8192;
 

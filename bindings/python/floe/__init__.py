@@ -17,6 +17,7 @@ from floe._errors import (
     UnavailableError,
 )
 from floe._layout import RegionInfo
+from floe._restart import complete_save, get_restart_directory, should_save
 from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, read_array
 from floe._task import Reduction, Step, Task
 
@@ -37,7 +38,10 @@ __all__ = [
     "Step",
     "Task",
     "UnavailableError",
+    "complete_save",
     "connect",
+    "get_restart_directory",
     "open_snapshot",
     "read_array",
+    "should_save",
 ]

@@ -63,6 +63,8 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_call_step_procedure": [c_int, c_void_p, StepProcedure],
     "floe_fail_cut_callback": [None, c_void_p],
     "floe_should_yield": [c_int, c_void_p],
+    "floe_should_save": [c_int, c_uint64],
+    "floe_complete_save": [c_int, c_int],
     "floe_barrier": [c_int, c_void_p],
     "floe_neighbor_barrier": [c_int, c_void_p],
     "floe_allreduce": [c_int, c_void_p, c_void_p, c_size_t, c_int],

@@ -30,7 +30,7 @@ class Reduction(enum.IntEnum):
     MAX = 2
 
 
-def _flush_streams() -> None:
+def flush_streams() -> None:
     """The node collects a task's output when it reaches a barrier, and libfloe flushes only the buffers of C."""
     sys.stdout.flush()
     sys.stderr.flush()
@@ -62,12 +62,12 @@ class Task:
         return bool(library.floe_should_yield(self._get_address()))
 
     def barrier(self) -> None:
-        _flush_streams()
+        flush_streams()
         check_status(library.floe_barrier(self._get_address()))
 
     def neighbor_barrier(self) -> None:
         """Returns once each neighbour has made the same call."""
-        _flush_streams()
+        flush_streams()
         check_status(library.floe_neighbor_barrier(self._get_address()))
 
     @overload
@@ -82,7 +82,7 @@ class Task:
         self, values: Union[float, Array], reduction: Reduction = Reduction.SUM
     ) -> Union[float, NDArray[np.float64]]:
         """Returns the elementwise reduction of `values` over all tasks, in float64. `values` is not changed."""
-        _flush_streams()
+        flush_streams()
         if isinstance(values, (float, int, np.integer, np.floating)):
             scalar = ctypes.c_double(values)
             check_status(library.floe_allreduce(self._get_address(), ctypes.byref(scalar), 1, reduction))
@@ -120,7 +120,7 @@ class StepRunner:
             self.result = self._step(task)
             if not isinstance(self.result, Step):
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
-            _flush_streams()
+            flush_streams()
             self._file_buffers.flush_files()
         except BaseException as exception:
             self.exception = exception

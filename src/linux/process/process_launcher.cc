@@ -9,6 +9,7 @@
 
 #include "base/pipe.h"
 #include "base/system_error.h"
+#include "ipc/rank_directory.h"
 #include "linux/disk/directory_identity.h"
 #include "linux/disk/file_digest.h"
 #include "linux/files/code_files.h"
@@ -287,6 +288,8 @@ Future<> ProcessLauncher::expire_undo_logs(UndoLogLocation location, FileVersion
   });
 }
 
+uint64_t ProcessLauncher::measure_free_memory() const { return ipc::measure_rank_directory_space(); }
+
 Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {
   auto handle_notification = [&loop = loop_, on_notification = std::move(on_notification)]() mutable {
     loop.record_round_start();
@@ -297,6 +300,15 @@ Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size
 }
 
 Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& command, TaskCallbacks callbacks) {
+  if (command.program == kRankAgentProgram) {
+    callbacks.on_exit = [this, on_exit = std::move(callbacks.on_exit)](ExitStatus status) mutable {
+      run_file_operation<Ok>([] {
+        ipc::remove_unused_rank_directories();  // A killed agent has left its rank's restart files in memory.
+        return Ok{};
+      }).detach();
+      on_exit(status);
+    };
+  }
   auto output = create_pipe();
   FLOE_RETURN_IF_ERROR(output);
   auto errors = create_pipe();

@@ -46,6 +46,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
                                                       std::vector<AppendFileTruncation> truncations) override;
   Future<std::vector<std::string>> roll_back_files(FileRollback rollback) override;
   Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) override;
+  uint64_t measure_free_memory() const override;
   std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }
   std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const override {
     return binder_.list_processes(job_id);

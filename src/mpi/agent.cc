@@ -1,0 +1,341 @@
+#include "mpi/agent.h"
+
+#include <absl/strings/numbers.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "client/client.h"
+#include "ipc/process_tree.h"
+#include "ipc/rank_directory.h"
+#include "wire/task_protocol.h"
+
+namespace floe::mpi {
+namespace {
+
+using ipc::RankControl;
+using wire::SaveOutcome;
+
+/// How often an agent looks at its processes and at the request to yield.
+constexpr Duration kAgentPollPeriod = 10ms;
+constexpr Duration kRoundPeriod = 250ms;
+/// Until every rank has started.
+constexpr Duration kStartRoundPeriod = 20ms;
+/// From a request to yield until the ranks know the call at which they save.
+constexpr Duration kRequestDelay = 40ms;
+/// The failure of one rank makes others fail, so the agents wait this long and then name the first.
+constexpr Duration kFailureDelay = 100ms;
+/// With a `save_signal`, how long the other ranks may outlive one that has exited, beyond the time that it took.
+constexpr Duration kRankExitTimeout = 10s;
+
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+uint64_t get_token() {
+  uint64_t token = 0;
+  const char* text = std::getenv(kTaskTokenVariable);
+  return text != nullptr && absl::SimpleAtoi(text, &token) ? token : 0;
+}
+
+double to_flag(bool value) { return value ? 1 : 0; }
+
+}  // namespace
+
+void kill_descendants() {
+  // Stopped first, so that none reports the end of another.
+  ipc::signal_descendants(::getpid(), SIGSTOP);
+  do {
+    ipc::signal_descendants(::getpid(), SIGKILL);
+  } while (::wait(nullptr) > 0 || errno == EINTR);
+}
+
+void Agent::prepare_launch(const AgentGroup& group, uint64_t job_step) {
+  const Launch& launch = launch_.emplace(group);
+  const bool is_first_of_host = launch.get_host_rank() == group.get_rank();
+  if (is_first_of_host) {
+    ipc::remove_unused_rank_directories();
+  }
+  Result<> result = rank_.create_directory(launch.get_directory(group.get_rank()), launch.get_rank_variables());
+  if (result) {
+    result = store_.open_region(fmt::format("mpi-{}-{}", std::getenv(kJobNameVariable), std::getenv(kJobIdVariable)),
+                                job_step);
+  }
+  if (!result) {
+    failure_ = fmt::format("could not be started: {}", result.error().message);
+  }
+  if (!group.select_text(failure_).empty()) {
+    fail_job(group);
+  }
+  // On a thread, so that a cut need not wait for the disks.
+  unpacking_ = std::async(std::launch::async, [this, &launch, is_first_of_host] {
+    return store_.unpack_save(rank_.get_restart_directory(), launch.get_directory(launch.get_host_rank()),
+                              is_first_of_host);
+  });
+  call_estimator_.record_step_start(get_time());
+}
+
+void Agent::release_rank() {
+  RankControl& control = rank_.get_control();
+  control.failure_code = save_result_ ? ErrorCode{} : save_result_.error().code;
+  ipc::store_message(control.save_failure, save_result_ ? "" : save_result_.error().message);
+  control.save_call = RankControl::kNoCall;
+  control.release_count = control.completion_count.load();
+  ipc::increment_and_wake(control.change_count);
+  request_time_.reset();
+  call_estimator_.record_step_start(get_time());
+}
+
+void Agent::record_failure(std::string failure, bool is_own) {
+  if (failure_.empty()) {
+    failure_ = std::move(failure);
+    // The clocks of machines are usually within a few milliseconds, and only the choice of a message depends on them.
+    constexpr uint64_t kTimeMask = (uint64_t{1} << 36) - 1;
+    const uint64_t milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    failure_order_ = is_own ? milliseconds & kTimeMask : kTimeMask + 1;
+  }
+}
+
+void Agent::handle_rank_exit(int status) {
+  const bool was_signaled = options_.save_signal != 0 && request_time_;
+  if (!options_.save_check.empty()) {
+    verdict_ = run_save_check(options_.save_check, rank_.get_environment(), status, was_signaled);
+  } else {
+    const auto files = was_signaled ? list_restart_files(rank_.get_restart_directory()) : files_at_signal_;
+    verdict_ = judge_exit(status, was_signaled, files && *files != files_at_signal_);
+  }
+  if (verdict_->kind == Verdict::Kind::kFinished) {
+    rank_.release_proxy();
+  } else if (verdict_->kind == Verdict::Kind::kFailed && !was_signaled) {
+    record_failure(verdict_->failure, true);
+  }
+}
+
+void Agent::poll_processes() {
+  if (unpacking_.valid() && unpacking_.wait_for(0s) == std::future_status::ready) {
+    if (const Result<> result = unpacking_.get(); !result) {
+      record_failure(fmt::format("could not get its restart files: {}", result.error().message), true);
+    }
+  }
+  if (const Result<> result = rank_.start_if_requested(options_.program, options_.arguments); !result) {
+    record_failure(fmt::format("could not be started: {}", result.error().message), true);
+  }
+  if (const std::optional<int> status = rank_.poll_status(); status && !verdict_) {
+    handle_rank_exit(*status);
+  }
+  // Ranks that save on a signal may exit without MPI_Finalize, which their verdicts then judge.
+  const bool are_ranks_exiting = options_.save_signal != 0 && (request_time_ || exit_deadline_);
+  if (const std::optional<int> status = launch_->poll_status(); status.value_or(0) != 0 && !are_ranks_exiting) {
+    record_failure(fmt::format("ran {}, which {}", launch_->get_process_name(), describe_status(*status)), false);
+  }
+  if (options_.save_signal != 0 && !can_receive_signal_ && !verdict_) {
+    can_receive_signal_ = !rank_.list_signal_receivers(options_.save_signal).empty();
+  }
+  if (const uint64_t call_count = get_call_count(); call_count != last_call_count_) {
+    if (std::exchange(last_call_count_, call_count) > 0) {  // The start of the program is no step.
+      call_estimator_.record_step_end(get_time());
+    }
+    call_estimator_.record_step_start(get_time());
+  }
+}
+
+bool Agent::has_completed_save() const {
+  return rank_.get_control().completion_count != rank_.get_control().release_count;
+}
+
+uint64_t Agent::get_call_count() const {
+  return options_.save_signal != 0 ? (can_receive_signal_ ? 1 : 0) : rank_.get_control().call_count.load();
+}
+
+Agent::Round Agent::describe_state(const floe_task& task) {
+  poll_processes();
+  const bool has_finished = verdict_ && verdict_->kind == Verdict::Kind::kFinished;
+  const auto call_count = static_cast<double>(get_call_count());
+  const uint64_t step_index =
+      options_.save_signal != 0 ? store_.get_header().step_index : rank_.get_control().step_index.load();
+  return {.is_stop_requested = to_flag(floe_should_yield(&task) != 0),
+          .has_failed = to_flag(!failure_.empty()),
+          .is_unpacking = to_flag(unpacking_.valid()),
+          .has_daemon_commands = to_flag(launch_->has_daemon_commands()),
+          .is_starting = to_flag(!rank_.has_started()),
+          .is_running = to_flag(!verdict_ && !has_completed_save()),
+          .has_completed_save = to_flag(has_completed_save()),
+          .is_unfinished = to_flag(!has_finished || !launch_->poll_status()),
+          .has_exited_early = to_flag(verdict_ && !has_finished),
+          .has_exited = to_flag(verdict_.has_value()),
+          .has_timed_out = to_flag(exit_deadline_ && get_time() > *exit_deadline_),
+          .max_call_count = call_count,
+          .negated_min_call_count = -call_count,
+          .negated_min_step_index = -static_cast<double>(step_index)};
+}
+
+Agent::Round Agent::wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round) {
+  const bool is_starting = last_round.is_starting != 0;
+  const TimePoint due_time = get_time() + (is_starting ? kStartRoundPeriod : kRoundPeriod);
+  while (true) {
+    const uint32_t completion_count = rank_.get_control().completion_count;
+    const Round state = describe_state(task);
+    // An agent that has nothing left to wait for enters at once, so the last rank to save or exit ends the round.
+    const bool is_idle = state.is_unfinished == 0 || state.has_completed_save != 0 || state.has_exited_early != 0;
+    if (is_idle || state.has_failed != 0 || state.is_stop_requested > last_state.is_stop_requested ||
+        get_time() >= due_time) {
+      return state;
+    }
+    ipc::wait_for_increment(rank_.get_control().completion_count, completion_count, kAgentPollPeriod);
+  }
+}
+
+bool Agent::request_save(const AgentGroup& group) {
+  request_time_ = get_time();
+  if (options_.save_signal != 0) {
+    Result<std::vector<RestartFile>> files = list_restart_files(rank_.get_restart_directory());
+    files_at_signal_ = files ? *std::move(files) : std::vector<RestartFile>();
+    const std::vector<pid_t> receivers =
+        verdict_ ? std::vector<pid_t>() : rank_.list_signal_receivers(options_.save_signal);
+    group.reduce_to_maximum({});  // So that the ranks get it as nearly at once as possible.
+    for (const pid_t process_id : receivers) {
+      ::kill(process_id, options_.save_signal);
+    }
+    return true;
+  }
+  RankControl& control = rank_.get_control();
+  control.save_call = RankControl::kUndecidedCall;
+  std::array call_count{static_cast<double>(control.call_count)};
+  group.reduce_to_maximum(call_count);
+  if (call_count[0] == 0 && store_.get_header().save_count > 0 && !options_.replaces_processes) {
+    return false;  // Until the next step, the ranks wait in their first call.
+  }
+  control.save_call = static_cast<uint64_t>(call_count[0]) + 1;
+  ipc::increment_and_wake(control.change_count);
+  return true;
+}
+
+Result<> Agent::store_save(const AgentGroup& group) {
+  const RankControl& control = rank_.get_control();
+  SaveStore::Attempt attempt;
+  if (has_completed_save()) {
+    attempt = {ipc::load_message(control.rank_failure), control.step_index,
+               get_time() - control.save_start_time.load()};
+  } else if (!verdict_) {
+    attempt.failure = "did not exit, although another rank did";
+  } else if (verdict_->kind == Verdict::Kind::kSaved) {
+    attempt.step_index = verdict_->step_index.value_or(store_.get_header().step_index + 1);
+    attempt.write_time = request_time_ ? get_time() - *request_time_ : 0s;
+  } else {
+    attempt.failure = verdict_->kind == Verdict::Kind::kFailed ? verdict_->failure : "finished while others saved";
+  }
+  const Result<> result = store_.store_save(group, rank_.get_restart_directory(), std::move(attempt));
+  std::ignore = ipc::empty_directory(rank_.get_restart_directory());
+  std::error_code ignored;
+  std::filesystem::remove_all(launch_->get_directory(group.get_rank()) / kSharedDirectoryName, ignored);
+  return result;
+}
+
+floe_step_result Agent::end_step(const floe_task& task, SaveOutcome outcome, const Result<>& result) {
+  save_result_ = result;
+  if (options_.replaces_processes) {
+    kill_descendants();  // The home may roll their files back once the step has ended.
+  }
+  store_.write_directory(task.step_index);
+  send_report({.step_index = store_.get_header().step_index,
+               .outcome = outcome,
+               .failure = result ? "" : result.error().message});
+  return FLOE_STEP_NEXT;
+}
+
+void Agent::fail_job(const AgentGroup& group) {
+  std::this_thread::sleep_for(kFailureDelay);
+  if (is_launched_) {
+    poll_processes();
+  }
+  uint32_t rank = 0;
+  const std::string failure = group.select_text(failure_, failure_order_, &rank);
+  kill_descendants();
+  if (rank == group.get_rank()) {
+    std::ignore = client_->connection->call(wire::EndTaskRequestT{.token = get_token(), .failure_cause = failure});
+  } else {
+    group.reduce_to_maximum({});  // It waits until the job's home has this process killed.
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+void Agent::update_save_time(const Round& round) {
+  const double call_count = -round.negated_min_call_count;
+  if (call_count > round_call_count_) {
+    const double call_seconds =
+        round_call_count_ == 0 ? 0 : to_seconds(get_time() - round_time_) / (call_count - round_call_count_);
+    drift_time_ = from_seconds((round.max_call_count - call_count) * call_seconds);
+    round_call_count_ = call_count;
+    round_time_ = get_time();
+  }
+}
+
+void Agent::send_report(wire::ReportRanksRequestT report) {
+  const SaveHeader& header = store_.get_header();
+  const bool awaits_call =
+      options_.save_signal != 0 ? !can_receive_signal_ : last_call_count_ > 0 || header.save_count == 0;
+  const Duration reach_time =
+      awaits_call && !has_completed_save() ? call_estimator_.get_delay(get_time()) + drift_time_ : 0s;
+  report.token = get_token();
+  report.save_seconds = to_seconds(kRequestDelay + reach_time) + header.write_seconds;
+  report.save_bytes = store_.get_expected_size();
+  std::ignore = client_->connection->call(report);  // If the node is gone, so is the next round.
+}
+
+floe_step_result Agent::run_step(const floe_task& task) {
+  const AgentGroup group(task);
+  if (!launch_) {
+    prepare_launch(group, task.step_index);
+  } else {
+    release_rank();
+    store_.discard_previous_save();
+  }
+  round_call_count_ = 0;
+  Round state{};
+  Round round{.is_starting = to_flag(!rank_.has_started())};
+  while (true) {
+    round = state = wait_for_round(task, state, round);
+    group.reduce_to_maximum({reinterpret_cast<double*>(&round), sizeof(Round) / sizeof(double)});
+    if (round.has_failed != 0) {
+      fail_job(group);
+    }
+    const bool has_step = round.negated_min_call_count < 0;
+    update_save_time(round);
+    send_report({.has_step = has_step, .step_index = static_cast<uint64_t>(-round.negated_min_step_index)});
+    if (round.is_unfinished == 0) {
+      return FLOE_STEP_DONE;
+    }
+
+    Result<> start = Ok{};
+    if (round.is_unpacking == 0 && !std::exchange(is_launched_, true) && group.get_rank() == 0) {
+      start = launch_->start_launcher(options_.launcher);
+    }
+    if (round.has_daemon_commands != 0) {
+      start = launch_->start_daemons(group);
+    }
+    if (!start) {
+      record_failure(fmt::format("could not start {}: {}", launch_->get_process_name(), start.error().message), true);
+    }
+
+    if (round.has_exited_early != 0 && !exit_deadline_) {
+      exit_deadline_ = get_time() + kRankExitTimeout + (request_time_ ? get_time() - *request_time_ : 0s);
+    }
+    // If every rank has finished, only mpirun is left to wait for.
+    const bool has_unfinished_rank = round.has_exited_early != 0 || round.has_completed_save != 0;
+    if ((round.is_running == 0 && has_unfinished_rank) || round.has_timed_out != 0) {
+      const Result<> result = store_save(group);
+      if (!result && !request_time_) {  // Another start would end in the same way.
+        record_failure(fmt::format("belongs to a program that exited without a save: {}", result.error().message),
+                       true);
+        fail_job(group);
+      }
+      return end_step(task, result ? SaveOutcome::kSaved : SaveOutcome::kFailed, result);
+    }
+    const bool can_save = options_.save_signal == 0 || (has_step && round.has_exited == 0);
+    if (round.is_stop_requested != 0 && !request_time_ && can_save && !request_save(group)) {
+      return end_step(task, SaveOutcome::kUnchanged, Ok{});
+    }
+  }
+}
+
+}  // namespace floe::mpi

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <future>
+
+#include "jobs/boundary_estimator.h"
+#include "mpi/launch.h"
+#include "mpi/rank_process.h"
+#include "mpi/save_store.h"
+#include "mpi/signal_verdict.h"
+#include "wire/mpi.fbs.h"
+
+namespace floe::mpi {
+
+/// As in RunJobRequest.
+struct AgentOptions {
+  std::string launcher;
+  uint64_t state_size = 0;
+  int save_signal = 0;
+  std::string save_check;
+  bool replaces_processes = false;
+  std::string program;
+  std::vector<std::string> arguments;
+};
+
+/// The task of one MPI rank. Each of its steps lets the rank run until Floe asks for a yield, and ends with an attempt
+/// to save. The rank continues when the next step begins.
+///
+/// The agents decide everything in *rounds*: reductions that each enters when its rank's state changes, or else
+/// periodically. A round needs every node of the job, so the loss of a node never appears as the failure of a rank.
+class Agent {
+ public:
+  Agent(floe_client* client, uint32_t rank, uint32_t rank_count, AgentOptions options)
+      : client_(client), options_(std::move(options)), store_(client, options_.state_size, rank, rank_count) {}
+
+  floe_step_result run_step(const floe_task& task);
+  void handle_stop() { store_.discard_previous_save(); }
+
+ private:
+  /// The maximum of each field over the agents, after a round. A minimum is negated.
+  struct Round {
+    double is_stop_requested;
+    double has_failed;
+    double is_unpacking;
+    double has_daemon_commands;
+    double is_starting;
+    /// The rank has neither exited nor called floe_complete_save.
+    double is_running;
+    double has_completed_save;
+    /// The rank, mpirun or its daemon has not finished.
+    double is_unfinished;
+    /// The rank has exited, and has not finished.
+    double has_exited_early;
+    double has_exited;
+    double has_timed_out;
+    double max_call_count;
+    double negated_min_call_count;
+    double negated_min_step_index;
+  };
+
+  void prepare_launch(const AgentGroup& group, uint64_t job_step);
+  void release_rank();
+  /// Updates this agent's state from its processes. Does not block.
+  void poll_processes();
+  void handle_rank_exit(int status);
+  void record_failure(std::string failure, bool is_own);
+  bool has_completed_save() const;
+  uint64_t get_call_count() const;
+  Round describe_state(const floe_task& task);
+  /// Returns once this agent's state differs from that of the last round, or the next round is due.
+  Round wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round);
+  /// Returns false if there is nothing to save.
+  bool request_save(const AgentGroup& group);
+  Result<> store_save(const AgentGroup& group);
+  floe_step_result end_step(const floe_task& task, wire::SaveOutcome outcome, const Result<>& result);
+  [[noreturn]] void fail_job(const AgentGroup& group);
+  void update_save_time(const Round& round);
+  void send_report(wire::ReportRanksRequestT report);
+
+  floe_client* client_;
+  const AgentOptions options_;
+  SaveStore store_;
+  std::optional<Launch> launch_;
+  RankProcess rank_;
+  /// Valid until `poll_processes` has taken its result.
+  std::future<Result<>> unpacking_;
+  bool is_launched_ = false;
+
+  /// What has failed first, as in "exited with status 1", and its order for `select_text`.
+  std::string failure_;
+  uint64_t failure_order_ = 0;
+  /// Set once the rank has exited.
+  std::optional<Verdict> verdict_;
+  /// With a `save_signal`: the rank handles it, and the files that it had when it was sent.
+  bool can_receive_signal_ = false;
+  std::vector<RestartFile> files_at_signal_;
+  /// With a `save_signal`: the time by which all ranks must exit, since one has.
+  std::optional<TimePoint> exit_deadline_;
+
+  /// Set while a save is requested.
+  std::optional<TimePoint> request_time_;
+  Result<> save_result_ = Ok{};
+
+  BoundaryEstimator call_estimator_;
+  uint64_t last_call_count_ = 0;
+  TimePoint round_time_;
+  double round_call_count_ = 0;
+  /// The time that the slowest rank needs to reach the call of the fastest.
+  Duration drift_time_{};
+};
+
+/// Kills the rank, mpirun and all other descendants of this process, and waits for its children.
+void kill_descendants();
+
+}  // namespace floe::mpi

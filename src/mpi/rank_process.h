@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "ipc/frame.h"
+#include "ipc/rank_control.h"
+#include "mpi/subprocess.h"
+
+namespace floe::mpi {
+
+/// The main function of a proxy: see mpi/launch.h. It exits with 0 once its agent says that the rank has finished.
+int run_proxy(std::span<char*> arguments);
+
+/// One rank at its agent: its directory, its RankControl and its process.
+class RankProcess {
+ public:
+  /// Creates `directory`, with the links that mpirun executes. `variables` are defaults for the rank's environment.
+  Result<> create_directory(const std::filesystem::path& directory, Variables variables);
+
+  const std::filesystem::path& get_restart_directory() const { return restart_directory_; }
+  ipc::RankControl& get_control() const { return *control_; }
+  /// The rank's, once it has started.
+  const Variables& get_environment() const { return environment_; }
+
+  /// Starts the rank if its proxy has sent its request. Does not block.
+  Result<> start_if_requested(const std::string& program, const std::vector<std::string>& arguments);
+  bool has_started() const { return process_.has_value(); }
+  std::optional<int> poll_status() { return process_ ? process_->poll_status() : std::nullopt; }
+  /// Makes the proxy exit with 0.
+  void release_proxy();
+
+  /// The rank and those of its descendants that catch or block `signal_number`.
+  std::vector<pid_t> list_signal_receivers(int signal_number) const;
+
+ private:
+  std::filesystem::path restart_directory_;
+  FileDescriptor directory_lock_;
+  ipc::RankControl* control_ = nullptr;
+  Variables environment_;
+  FileDescriptor listener_;
+  FileDescriptor proxy_;
+  ipc::FrameReader reader_;
+  std::optional<Subprocess> process_;
+};
+
+}  // namespace floe::mpi

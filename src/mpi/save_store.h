@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/duration.h"
+#include "floe/floe.h"
+#include "mpi/agent_group.h"
+#include "mpi/restart_files.h"
+#include "mpi/save_region.h"
+
+namespace floe::mpi {
+
+/// One agent's access to the saves of its job.
+class SaveStore {
+ public:
+  SaveStore(floe_client* client, uint64_t state_size, uint32_t rank, uint32_t rank_count)
+      : client_(client), state_size_(state_size), rank_(rank), region_(state_size, rank_count), parts_(rank_count) {}
+
+  /// Opens or creates the job's region, and reads the directory of `job_step`.
+  Result<> open_region(const std::string& name, uint64_t job_step);
+
+  /// The last completed save.
+  const SaveHeader& get_header() const { return header_; }
+  /// This rank's part of `state_size`, in proportion to that save.
+  uint64_t get_expected_size() const;
+
+  /// Fills this rank's `directory` from that save. The ranks of a host get their shared files by a link to those in
+  /// `host_directory`, which the one with `is_first_of_host` creates. Another thread may run it until the first save.
+  Result<> unpack_save(const std::filesystem::path& directory, const std::filesystem::path& host_directory,
+                       bool is_first_of_host) const;
+
+  struct Attempt {
+    /// Why this rank's files are invalid, as in "passed is_valid = 0", or empty.
+    std::string failure;
+    uint64_t step_index = 0;
+    /// The time that the rank took to write them.
+    Duration write_time{};
+  };
+  /// A collective, which takes the files of `directory` as the next save. All agents get the same result.
+  Result<> store_save(const AgentGroup& group, const std::filesystem::path& directory, Attempt attempt);
+  /// Writes the directory from which the step after `job_step` starts.
+  void write_directory(uint64_t job_step) const;
+  /// Frees this rank's part of the save before the last. Call it only once the job's home knows of the last.
+  void discard_previous_save();
+
+ private:
+  floe_client* client_;
+  uint64_t state_size_;
+  uint32_t rank_;
+  SaveRegion region_;
+  SaveHeader header_{};
+  std::vector<SavePart> parts_;
+  /// This rank's pages in the slot that `header_` does not name.
+  SavePart unused_part_{};
+};
+
+}  // namespace floe::mpi

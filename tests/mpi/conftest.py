@@ -1,0 +1,113 @@
+import re
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.mpi import IsolatedCluster, compile_mpi_program, select_implementation
+
+MASK = 2**64 - 1
+
+
+def mix(value):
+    value = ((value ^ value >> 31) * 0x9E3779B97F4A7C15) & MASK
+    return value ^ value >> 29
+
+
+def compute_ring_result(rank_count, step_count, is_closed):
+    values = list(range(1, rank_count + 1))
+    for _ in range(step_count):
+        message = values[0]
+        for rank in range(rank_count):
+            message = values[rank] = mix((values[rank] + message) & MASK)
+        values[0] ^= message if is_closed and rank_count > 1 else 0
+    result = 0
+    for value in values:
+        result ^= value
+    return result
+
+
+class RingJob:
+    """The job `ring`, which runs ring.c in `directory`."""
+
+    def __init__(self, cluster, program, directory):
+        self.cluster, self.program, self.directory = cluster, program, directory
+        (directory / ".cache").mkdir()
+
+    def start(self, *options, rank_count=4, mode="", rank_bytes=1 << 20, exit_code=0):
+        self.rank_count, self.mode = rank_count, mode
+        state_size = rank_count * rank_bytes + (64 if mode == "shared" else 0)
+        return self.cluster.run(
+            "mpirun", "--name=ring", f"--ranks={rank_count}", f"--state-size={state_size}B", "--background", *options,
+            "--", self.program, self.directory, rank_bytes, mode, exit_code=exit_code,
+        )
+
+    def set_file(self, name, exists=True):
+        (self.directory / name).touch() if exists else (self.directory / name).unlink()
+
+    def list_events(self, kind, rank=0):
+        """Returns (step, process id) for each "start", or (step, floe_status) for each "save"."""
+        path = self.directory / ".cache" / f"events{rank}"
+        text = path.read_text() if path.exists() else ""
+        return [(int(step), int(value)) for step, value in re.findall(rf"{kind} (\d+) (\d+)\n", text)]
+
+    def wait_for_events(self, kind, count):
+        """Returns the step of event number `count`, once every rank has reported the same."""
+        ranks = range(self.rank_count)
+        wait_until(lambda: all(len(self.list_events(kind, rank)) >= count for rank in ranks), f"{kind} {count}")
+        (step,) = {self.list_events(kind, rank)[count - 1][0] for rank in ranks}
+        return step
+
+    def get_status(self):
+        return self.cluster.get_job("ring")
+
+    def get_saved_step(self):
+        return self.get_status()["saves"]["saved_step_index"]
+
+    def wait_for_progress(self):
+        self.cluster.wait_for_step("ring", self.get_status()["step_index"] + 20)
+
+    def finish(self):
+        """Ends the job, checks its result and its history, and returns its output."""
+        temporary_path = self.directory / "last_step.new"
+        step_count = self.get_status()["step_index"] + 20_000
+        temporary_path.write_text(str(step_count))
+        temporary_path.rename(self.directory / "last_step")
+        self.cluster.run("wait", "ring")
+        output = self.cluster.run_json("logs", "ring")
+        expected_result = compute_ring_result(self.rank_count, step_count, self.mode != "drift")
+        assert output["stdout"].endswith(f"result {expected_result}\n")
+        assert (self.directory / "history").read_text().split() == list(map(str, range(step_count)))
+        assert output["untruncated_files"] == []
+        return output
+
+
+@pytest.fixture(scope="session")
+def build_ring(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("ring")
+
+    def build(implementation):
+        program = directory / implementation
+        source = Path(__file__).with_name("ring.c")
+        return program if program.exists() else compile_mpi_program(f"mpicc.{implementation}", [source], program)
+
+    return build
+
+
+@pytest.fixture
+def implementation():
+    """A test that runs with both implementations overrides it."""
+    return "openmpi"
+
+
+@pytest.fixture
+def cluster(tmp_path, implementation):
+    with IsolatedCluster(tmp_path, select_implementation(implementation, tmp_path)) as isolated_cluster:
+        yield isolated_cluster
+        print(isolated_cluster.format_logs())
+
+
+@pytest.fixture
+def ring(cluster, build_ring, implementation, tmp_path):
+    yield RingJob(cluster, build_ring(implementation), tmp_path)
+    print(cluster.run("logs", "ring", exit_code=None).stderr)
