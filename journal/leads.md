@@ -11,11 +11,8 @@ Testers and developers (all models) reproduced each of these, or found it in the
 | Slow processes | With a start of 5 s, an open log and a checkpoint every 3 s, a task made 102 steps in 30 s, against 484 at 36616be. With a thread that outlives `floe_run_task`, a cut took 10 s instead of 0.08 s, and named a complete log. | Each cut replaces the process, whatever that costs. |
 | New hosts | A node that joins beside a job without `--on`, and dies in that view change, is never dropped, and the freeze fails (3 of 3). Its reason often names no node. `tests/bindings/test_joining_hosts.py` is the expected failure. | `has_job_progress` counts a recorded host whose tasks have run no step. |
 | Short deadlines | Seen once: an alarm of 8 s failed as it waited for a node that had already been dropped. Its retry completed. | By reading: with less than `kAnswerTimeout` left, `poll_unheld_jobs` sends the dead node a request that outlasts the drop. |
-| Ensemble | Five nodes reboot at once, three of five controllers among them. The leader forms an ensemble on one node, which dies with two others as the ensemble regrows 7.5 s later. No leader is elected, and the alarm's freeze fails. `tests/test_failing_seed.py` is the expected failure. | Not analysed. |
-| Alarm | With `view-change-alarm` among the default events, seed 428 cuts a job in mid-step 0.5 s earlier than `BoundaryOracle` allows. So that event is no default yet, and `scripts/test` runs it by itself. | An alarm of 3 s joins a laptop's pending checkpoint. |
 | Homes | By reading: a job that runs only on laptops has its home on one, whose unannounced suspend fails a freeze even if it owns no page. At 36616be it could be dropped. | A home is one of the job's hosts. |
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
-| View change | A node that reaches the leader but no other node for good stalls a view change, and with it an alarm's freeze. `AlarmFreezesWithoutANodeThatReachesOnlyTheLeader` is the expected failure. | The simulator drew this by accident when two partitions overlapped. The cause was not analysed. |
 
 ## Not diagnosed
 

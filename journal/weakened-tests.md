@@ -40,7 +40,7 @@ New checks that were relaxed after they had failed:
 | `BoundaryOracle` | It allows one heartbeat period, and half of a UPS's runtime. | Justified by the age of the reports, and by a deadline that no record shows. It cannot check a freeze of under two heartbeat periods. |
 | | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. No run shows that it still fails without the fix of L373 or L374. |
 | The fixture with a hand-over image | It expects its detached node to stay detached. | Justified: the detach had completed, and the check of the data is unchanged. |
-| The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. But it no longer draws a node that reaches only the leader, which [stalls a freeze](leads.md). That is a scripted expected failure. |
+| The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. A node that reaches only the leader is now drawn on purpose ([L431](bugs/L431-node-reaches-one-peer.md)). |
 | The simulator's copied nodes | Beside a lost disk, only expendable nodes are copied. | Justified: the other cases wait for `--without`, as documented. |
 | `models/formation.pml` | It exempts a machine from a backup beside unmounted disks or later members. | It applies only to the new fault. The first case is the twin of [L60](bugs/L60-power-on-serves-earlier-cut.md), which only the simulator checks. |
 

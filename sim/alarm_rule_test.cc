@@ -234,6 +234,23 @@ TEST_F(AlarmRuleTest, StepThatWritesMoreThanTheDeadlineAllowsIsSlowedAndSaved) {
   EXPECT_THAT(reply.interrupted_jobs, testing::ElementsAre(name_));
 }
 
+/// The parameter is whether the dirty pages are compressed, and so are stored far sooner than predicted.
+class AlarmAfterManyWrites : public AlarmRuleTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, AlarmAfterManyWrites, testing::Bool());
+
+TEST_P(AlarmAfterManyWrites, WaitsForAStepWhileItFlushes) {
+  use_slow_disks();
+  options.node.is_compression_enabled = GetParam();
+  wait_time_ = 1900ms;
+  start_job();
+  store_pages(hosts_.front(), {first_page + 100, 1700}, 7);
+  const wire::CutReplyT reply = wait_for(start_freeze(2s));
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  if (GetParam()) {
+    EXPECT_THAT(reply.interrupted_jobs, testing::IsEmpty());
+  }
+}
+
 TEST_F(AlarmRuleTest, DetachFromAFrozenClusterNamesARebootedNode) {
   start_job();
   expect_resumable(start_freeze(4min));

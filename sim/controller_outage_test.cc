@@ -15,6 +15,25 @@ TEST_F(ControllerOutageTest, IdleMajorityReboots) {
   }
 }
 
+/// The parameters are the number of the five mains nodes that reboot, and the seconds until two of the nodes die.
+class DeathAfterReboots : public OutageTest, public testing::WithParamInterface<std::tuple<size_t, int>> {};
+INSTANTIATE_TEST_SUITE_P(, DeathAfterReboots, testing::Combine(testing::Values(2, 3), testing::Values(2, 6, 10, 14)));
+
+// The ensemble must not shrink while the rebooted nodes wait for their readmission.
+TEST_P(DeathAfterReboots, AlarmFreezesWithoutTheLeaderAndAnotherController) {
+  const auto [reboot_count, seconds] = GetParam();
+  options.node_count = 5;
+  start_with_unsaved_writes({});
+  const std::vector nodes{kNode4, kNode3, kNode0};
+  reboot_nodes({nodes.begin(), nodes.begin() + static_cast<ptrdiff_t>(reboot_count)});
+  run_for(std::chrono::seconds(seconds));
+  ASSERT_NE(cluster->get_record().leader, kWriter);
+  cluster->cut_power(kNode0);
+  cluster->cut_power(kNode1);
+  expect_completed(raise_alarm());
+  expect_restored({});
+}
+
 TEST_F(ControllerOutageTest, IdleMajorityRebootsBesideAHungDisk) {
   options.node.deadline = 35s;
   start_with_unsaved_writes({});

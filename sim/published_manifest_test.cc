@@ -127,6 +127,72 @@ TEST_F(PublishedManifestTest, IdleWriterDiesAtAnAlarm) {
   expect_freeze_without({kWriter});
 }
 
+/// kLeavingWriter holds fragments on slow disks, so it departs long after its flush.
+class LeavingWriterTest : public PublishedManifestTest {
+ protected:
+  static constexpr NodeId kLeavingWriter{6};
+  static constexpr NodeId kLaptop{7};
+  /// For four round trips, two stripes and one commit.
+  static constexpr Duration kPublicationTime = 150ms;
+
+  void SetUp() override {
+    battery_nodes = {kLaptop};
+    options.world.disk.bytes_per_second = 1'000'000;
+    start_with_unsaved_writes({kLeavingWriter, kNode3});
+    expect_completed(start_cut());
+  }
+  void write_and_start_detach() {
+    store(kLeavingWriter, get_page(0, 0), 3);
+    cluster_operator->detach({.nodes = {kLeavingWriter}}).detach();
+  }
+  void kill_writer_after_flush(Duration delay = kPublicationTime) {
+    ASSERT_TRUE(wait_until([this] { return get_space(kLeavingWriter).get_dirty_budget().get_used() == 0; }));
+    run_for(delay);
+    ASSERT_FALSE(cluster->has_detached(kLeavingWriter));
+    cluster->cut_power(kLeavingWriter);
+  }
+  void expect_write_saved(const std::vector<NodeId>& dead_nodes) {
+    expect_frozen(raise_alarm());
+    expect_restored(dead_nodes);
+    EXPECT_EQ(load(kWriter, get_page(0, 0)), 3);
+  }
+};
+
+TEST_F(LeavingWriterTest, DiesJustAfterItsLastWriteAndItsFlush) {
+  write_and_start_detach();
+  kill_writer_after_flush();
+  expect_write_saved({kLeavingWriter});
+}
+
+TEST_F(LeavingWriterTest, DiesDuringALongCheckpoint) {
+  store_pages(kWriter, {get_page(1, 0), 400}, 4);
+  cluster->get_machine(kWriter).network.set_rate(200'000);
+  start_cut().detach();
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kLeavingWriter) != StopLevel::kRunning; }));
+  write_and_start_detach();
+  kill_writer_after_flush(2s);
+  cluster->get_machine(kWriter).network.set_rate(0);
+  expect_write_saved({kLeavingWriter});
+}
+
+// The view change of the laptop stalls until the dead node 3 is dropped.
+TEST_F(LeavingWriterTest, DiesWhileTheViewChangeOfAnotherNodeIsOpen) {
+  cluster->get_machine(kLeavingWriter).network.set_rate(500'000);
+  store_pages(kLeavingWriter, {get_page(1, 0), 100}, 4);
+  write_and_start_detach();
+  ASSERT_TRUE(wait_until([this] { return !cluster->find_participant(kWriter)->get_directive().closed_nodes.empty(); }));
+  cluster_operator->detach({.nodes = {kLaptop}}).detach();
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().is_reassigning; }));
+  ASSERT_TRUE(wait_until([this] { return get_stop_level(kNode3) == StopLevel::kAllStopped; }));
+  run_for(500us);
+  cluster->cut_power(kNode3);
+  ASSERT_TRUE(has_changed_since_base_cut(cluster->get_record(), kLeavingWriter));
+  kill_writer_after_flush(5s);
+  ASSERT_TRUE(cluster->get_record().is_reassigning);
+  expect_write_saved({kLeavingWriter, kNode3});
+  expect_pages(kWriter, {get_page(1, 0), 100}, 4);
+}
+
 TEST_F(PublishedManifestTest, WriteAfterAPublicationMarksTheNodeAgain) {
   start_with_unsaved_writes({});
   ASSERT_TRUE(wait_until([this] { return !has_changed_since_base_cut(cluster->get_record(), kWriter); }));

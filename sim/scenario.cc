@@ -59,7 +59,6 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
   std::vector<EventKind> kinds = limits.event_kinds;
   if (kinds.empty()) {
     std::ranges::copy(std::views::values(get_event_kinds()), std::back_inserter(kinds));
-    std::erase(kinds, EventKind::kViewChangeAlarm);
   }
   scenario.event_kinds = {EventKind::kCheckpoint};
   for (size_t count = 2 + draw_below(random, 8); count > 0; --count) {

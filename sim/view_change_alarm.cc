@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "cli/protection.h"
 #include "control/job_locations.h"
+#include "control/timing.h"
 #include "sim/alarm_faults.h"
 #include "sim/env/sampling.h"
 #include "store/placement.h"
@@ -299,8 +300,18 @@ class ViewChangeAlarm {
         count_probe<"sim.former_host_died">();
       }
       cluster_.get_lost_disk_counter().record_replacement(*node);
-      silence_node(cluster_, faults_, random_, *node);
+      draw_chance(random_, 0.2) ? isolate_with_leader(*node) : silence_node(cluster_, faults_, random_, *node);
     }
+  }
+
+  /// It counts as a death, since the leader may change.
+  void isolate_with_leader(NodeId node) {
+    spdlog::info("sim: node {} reaches only the leader", node);
+    NetworkOptions& network = cluster_.get_world().fabric.get_options();
+    network.relay_delay = kRelayFailoverTime;
+    faults_.schedule_repair(1h, [&network] { network.relay_delay = kForever; });
+    const NodeId leader = cluster_.get_record().leader;
+    block_links(cluster_, faults_, node, subtract_nodes(cluster_.get_world().get_node_ids(), {leader}), 1h);
   }
 
   void reboot_node() {

@@ -1,6 +1,5 @@
 // Nodes without unsaved writes fail at each instant of a view change.
-#include <gtest/gtest-spi.h>
-
+#include "control/timing.h"
 #include "sim/outage_fixture.h"
 
 namespace floe::sim {
@@ -111,19 +110,21 @@ TEST_F(DeathDuringReassignment, AlarmFreezesWithoutADrainedWriterThatDepartsLate
   EXPECT_EQ(load(kWriter, first_page + 100), 3);
 }
 
-// An expected failure: the leader drops only nodes that it cannot reach itself.
-TEST_F(DeathDuringReassignment, AlarmFreezesWithoutANodeThatReachesOnlyTheLeader) {
+// The leader drops only nodes that it cannot reach, so the others must reach this one through the leader.
+TEST_F(DeathDuringReassignment, AlarmFreezesWithANodeThatReachesOnlyTheLeader) {
   constexpr NodeId kIsolatedNode{5};
   options.node.deadline = 30s;
+  options.world.network.relay_delay = kRelayFailoverTime;
   start_with_unsaved_writes({kNode3, kIsolatedNode});
+  store(kIsolatedNode, first_page + 100, 3);
   get_fabric().isolate(kIsolatedNode);
   get_fabric().unblock(kNode0, kIsolatedNode);
   get_fabric().unblock(kIsolatedNode, kNode0);
   cluster->cut_power(kNode3);
 
-  const wire::CutReplyT reply = wait_for(raise_alarm());
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason, "reply.outcome");
+  expect_frozen(raise_alarm());
+  expect_restored({kNode3, kIsolatedNode});
+  EXPECT_EQ(load(kWriter, first_page + 100), 3);
 }
 
 TEST_F(DeathDuringReassignment, DetachEndsWithoutAnAlarm) {

@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import time
 
+import pytest
+
 from harness.namespaces import NamespacedMachines
 from harness.processes import get_program, make_environment, wait_until
 from harness.ups import NutServer
@@ -97,6 +99,20 @@ def test_the_link_between_two_writers_is_broken():
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
         cycle_power(machines)
         assert run_client(machines, 5, "verify")["versions"] == [2 * WRITE_COUNT]
+
+
+@pytest.mark.parametrize("is_leader_reached", [True, False])
+def test_writer_reaches_only_one_other_node(is_leader_reached):
+    node_count = 20  # A few random relays would seldom include that node.
+    writer, reader = 18, 17
+    with NamespacedMachines(node_count) as machines:
+        start_cluster(machines, deadline="60s", node_count=node_count)
+        run_client(machines, writer, "dirty", "--size=64MiB", "--count=16384")
+        relay = machines.get_status()["leader"] if is_leader_reached else 16
+        peers = [node for node in range(node_count) if node not in (writer, relay)]
+        set_input_rules(machines, writer, f"ip saddr {{ {', '.join(map(machines.get_host, peers))} }} drop")
+        assert run_client(machines, reader, "verify")["versions"] == [16384]
+        assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
 
 
 def test_freeze_measures_an_append_only_file_behind_a_broken_link():

@@ -160,6 +160,9 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L377](L377-layers-in-memory.md) | Disks on an overlay in RAM counted as durable | fixed |
 | [L378](L378-buffered-records-unreported.md) | A completed freeze lacked buffered records and named no file | fixed |
 | [L379](L379-writer-without-its-disk.md) | The only node with memory could not lead without its disk | fixed |
+| [L430](L430-ensemble-shrinks-after-reboots.md) | The ensemble shrank while rebooted controllers waited for their readmission | fixed |
+| [L431](L431-node-reaches-one-peer.md) | A node that reached only the leader stalled a view change and an alarm's freeze | fixed |
+| [L432](L432-early-cut-on-upper-bound.md) | A short alarm interrupted a job with most of its time left | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |

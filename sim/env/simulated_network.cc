@@ -73,8 +73,20 @@ void SimulatedNetwork::disconnect(NodeId peer) {
   fabric_.visit_links(self_, peer, [](NetworkFabric::Link& link) { link.queued.clear(); });
 }
 
+void SimulatedNetwork::set_relay_hints(RelayHints hints) {
+  relay_hints_ = std::move(hints);
+  if (fabric_.options_.relay_delay != kForever) {
+    for (const NodeId peer : fabric_.neighbors_[self_]) {
+      if (fabric_.is_blocked(self_, peer)) {
+        fabric_.resume_links(self_, peer);
+      }
+    }
+  }
+}
+
 void SimulatedNetwork::stop_process() {
   is_running_ = false;
+  relay_hints_ = {};
   known_peers_.clear();
   linked_peers_.clear();
   for (const NodeId peer : fabric_.neighbors_[self_]) {
@@ -121,8 +133,8 @@ void NetworkFabric::isolate(NodeId node) {
 }
 
 void NetworkFabric::heal() {
-  for (const auto& [sender, receiver] : std::exchange(blocked_, {})) {
-    resume_links(sender, receiver);
+  for (const auto& [pair, time] : std::exchange(blocked_, {})) {
+    resume_links(pair.first, pair.second);
   }
 }
 
@@ -141,9 +153,23 @@ SimulatedNetwork* NetworkFabric::find_running_node(NodeId node) {
   return found != nodes_.end() && found->second.is_running_ ? &found->second : nullptr;
 }
 
+bool NetworkFabric::has_path(NodeId sender, NodeId receiver) {
+  const auto block = blocked_.find({sender, receiver});
+  if (block == blocked_.end()) {
+    return true;
+  }
+  const NodeId relay = nodes_.at(sender).relay_hints_.get_relay(receiver);
+  const auto reaches_relay = [&](NodeId node) {
+    return node != relay && !is_blocked(node, relay) && !is_blocked(relay, node) &&
+           !get_link(node, relay, Lane::kControl).is_blocked;
+  };
+  return scheduler_.now() - block->second >= options_.relay_delay && find_running_node(relay) != nullptr &&
+         reaches_relay(sender) && reaches_relay(receiver);
+}
+
 bool NetworkFabric::can_connect(NodeId sender, NodeId receiver) {
   const SimulatedNetwork* source = find_running_node(sender);
-  return source != nullptr && find_running_node(receiver) != nullptr && !is_blocked(sender, receiver) &&
+  return source != nullptr && find_running_node(receiver) != nullptr && has_path(sender, receiver) &&
          (!options_.requires_addresses || source->known_peers_.contains(receiver));
 }
 
@@ -231,7 +257,7 @@ void NetworkFabric::propagate_packet(Link& link) {
 }
 
 void NetworkFabric::deliver_packet(Link& link) {
-  if (link.is_blocked || is_blocked(link.sender, link.receiver)) {
+  if (link.is_blocked || !has_path(link.sender, link.receiver)) {
     ++link.arrived_count;
     return;
   }

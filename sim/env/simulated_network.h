@@ -26,6 +26,8 @@ struct NetworkOptions {
   /// What these nodes send to all others shares one link of `uplink_bytes_per_second`.
   absl::btree_set<NodeId> uplink_nodes;
   uint64_t uplink_bytes_per_second = 0;
+  /// After this time, a blocked pair of nodes communicates through the relay of its hint, while that reaches both.
+  Duration relay_delay = kForever;
 };
 
 struct TrafficCounters {
@@ -45,6 +47,7 @@ class SimulatedNetwork : public Network {
   void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) override;
   void connect(NodeId peer, Lane lane) override;
   void disconnect(NodeId peer) override;
+  void set_relay_hints(RelayHints hints) override;
 
   /// Discards the packets that this node has not transmitted, and those in transit to it. Peers keep the packets
   /// that they have not begun to transmit.
@@ -79,6 +82,7 @@ class SimulatedNetwork : public Network {
   bool is_running_ = true;
   absl::btree_set<NodeId> known_peers_;
   absl::btree_set<NodeId> linked_peers_;
+  RelayHints relay_hints_;
   Port egress_;
   Port ingress_;
   TrafficCounters sent_;
@@ -106,7 +110,7 @@ class NetworkFabric {
   const TrafficCounters& get_total_sent() const { return total_sent_; }
 
   /// Holds the packets from `sender` to `receiver`, including those in transit, until they are unblocked.
-  void block(NodeId sender, NodeId receiver) { blocked_.emplace(sender, receiver); }
+  void block(NodeId sender, NodeId receiver) { blocked_.try_emplace({sender, receiver}, scheduler_.now()); }
   void unblock(NodeId sender, NodeId receiver);
   /// Holds only the packets of `lane`, as a stalled connection does.
   void set_lane_blocked(NodeId sender, NodeId receiver, Lane lane, bool is_blocked);
@@ -140,6 +144,8 @@ class NetworkFabric {
 
   Link& get_link(NodeId sender, NodeId receiver, Lane lane);
   SimulatedNetwork* find_running_node(NodeId node);
+  /// Whether the pair is not blocked, or is relayed.
+  bool has_path(NodeId sender, NodeId receiver);
   bool can_connect(NodeId sender, NodeId receiver);
   /// Applies `visit` to the existing links from `sender` to `receiver`.
   void visit_links(NodeId sender, NodeId receiver, Function<void(Link&)> visit);
@@ -162,8 +168,8 @@ class NetworkFabric {
   SimulatedNetwork::Port uplink_{{options_.uplink_bytes_per_second, 0s}, {options_.uplink_bytes_per_second, 0s}};
   std::map<NodeId, SimulatedNetwork> nodes_;
   std::map<std::tuple<NodeId, NodeId, Lane>, Link> links_;
-  absl::btree_map<NodeId, absl::btree_set<NodeId>> neighbors_;  ///< The peers with a link in either direction.
-  absl::btree_set<std::pair<NodeId, NodeId>> blocked_;
+  absl::btree_map<NodeId, absl::btree_set<NodeId>> neighbors_;     ///< The peers with a link in either direction.
+  absl::btree_map<std::pair<NodeId, NodeId>, TimePoint> blocked_;  ///< With the time of the block.
 };
 
 }  // namespace floe::sim

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/buffer.h"
@@ -32,6 +33,18 @@ struct Packet {
 
 /// The limit on the size of a header, and on the size of a payload.
 inline constexpr size_t kMaxPacketPartSize = size_t{256} << 20;
+
+/// For each peer, a node that is known to reach it directly.
+struct RelayHints {
+  /// Returns kNone if no node is known to.
+  NodeId get_relay(NodeId peer) const {
+    const auto found = relay_by_peer.find(peer);
+    return found == relay_by_peer.end() ? default_relay : found->second;
+  }
+
+  NodeId default_relay = NodeId::kNone;
+  std::map<NodeId, NodeId> relay_by_peer;
+};
 
 /// Authenticated links to the other nodes, opened on demand.
 ///
@@ -64,6 +77,11 @@ class Network {
 
   /// Discards the packets queued for `peer` and stops reconnecting to it, until the next `send` or `connect`.
   virtual void disconnect(NodeId peer) = 0;
+
+  /// A broken link is relayed through the node of `hints`, unless one of a few others connects first.
+  virtual void set_relay_hints(RelayHints hints) = 0;
+  /// Returns the node through which this node has dialed `peer`, or kNone.
+  virtual NodeId get_relay(NodeId /*peer*/) { return NodeId::kNone; }
 
   /// The configured limit of each direction in bytes per second, or 0 for none. It may change at any time.
   virtual uint64_t get_rate_limit() const { return 0; }

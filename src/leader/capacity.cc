@@ -71,6 +71,7 @@ double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& ho
   return total_rate;
 }
 
+/// With a null `dirty_count`, no page is dirty.
 Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeReportT::*dirty_count,
                             const PageCounts& added_credit, double cluster_rate) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
@@ -79,8 +80,9 @@ Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeRep
   bool is_saturated = false;
   for (const NodeId node : nodes) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    const uint64_t page_count = report.*dirty_count + (added_credit.contains(node) ? added_credit.at(node) : 0) +
-                                (dirty_count == &wire::NodeReportT::dirty_count ? 0 : report.save_page_count);
+    const uint64_t page_count = (dirty_count != nullptr ? report.*dirty_count : 0) +
+                                (added_credit.contains(node) ? added_credit.at(node) : 0) +
+                                (dirty_count == &wire::NodeReportT::dirty_forecast_count ? report.save_page_count : 0);
     loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
@@ -213,6 +215,10 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
 
 Duration predict_present_flush_time(const LeaderContext& context) {
   return predict_flush_time(context, &wire::NodeReportT::dirty_count, {}, get_cluster_drain_rate(context));
+}
+
+Duration predict_fixed_flush_time(const LeaderContext& context) {
+  return predict_flush_time(context, nullptr, {}, get_cluster_drain_rate(context));
 }
 
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {

@@ -65,7 +65,9 @@ double get_credited_drain_rate(const LeaderContext& context, const std::vector<N
 Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit = {});
 /// The same for the pages that are dirty now.
 Duration predict_present_flush_time(const LeaderContext& context);
-/// The same from the request of a freeze, which first waits for a step boundary.
+/// The part of that time which remains with no dirty page: the manifests, the latency of the disks, and the commits.
+Duration predict_fixed_flush_time(const LeaderContext& context);
+/// The time for the forecast pages from the request of a freeze, which first waits for a step boundary.
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
 /// The same if the two fastest holders of each set fail at the alarm, without the time to detect that.
 Duration predict_degraded_freeze_time(const LeaderContext& context, const PageCounts& added_credit);

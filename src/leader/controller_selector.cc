@@ -30,6 +30,23 @@ bool has_unreachable_participant(const LeaderContext& context) {
   return !context.monitor.select_unreachable(list_participants(context.get_record())).empty();
 }
 
+/// Adds restarted nodes to `candidates` if the ensemble would otherwise be smaller. They cannot lead before their
+/// readmission, but without their votes the death of one or two controllers could leave no majority.
+std::vector<NodeId> choose_controllers_with_restarted_nodes(const LeaderContext& context,
+                                                            std::vector<NodeId> candidates,
+                                                            const std::vector<NodeId>& failed_disks) {
+  const ClusterRecord& record = context.get_record();
+  std::vector<NodeId> controllers = choose_working_controllers(record, candidates, failed_disks);
+  for (const NodeId node : context.monitor.select_restarted(list_controller_candidates(record))) {
+    if (!controllers.empty() && context.monitor.get_silence(node) < context.options.node_timeout &&
+        !context.monitor.has_new_disk(node)) {
+      candidates.push_back(node);
+    }
+  }
+  std::vector<NodeId> more_controllers = choose_working_controllers(record, std::move(candidates), failed_disks);
+  return more_controllers.size() > controllers.size() ? more_controllers : controllers;
+}
+
 }  // namespace
 
 Future<> ControllerSelector::run() {
@@ -115,7 +132,7 @@ Future<> ControllerSelector::adjust_controllers() {
   std::ranges::stable_sort(candidates, {}, [&](NodeId node) {
     return std::tuple(node != self, !has_working_member(node), failure_round_by_node_[node]);
   });
-  std::vector<NodeId> controllers = choose_working_controllers(record, candidates, failed_disks);
+  std::vector<NodeId> controllers = choose_controllers_with_restarted_nodes(context_, candidates, failed_disks);
   // Machines halt in turn after a freeze. A power-on needs a majority of the controllers, so with fewer of them it
   // would depend on the machines that halted last.
   if (record.mode == wire::Mode::kFrozen && list_leaving_nodes(record).empty() &&

@@ -133,23 +133,28 @@ Future<> CutAttempt::supervise_freeze() {
   if (list_unavailable_nodes(context_).empty()) {
     co_await sleep_for(context_.clock, kHoldPollPeriod);
   }
-  is_flushing_early_ = true;
   while (!has_begun_commit_) {
     if (is_alarm_state(stops_.get_freeze_state()) && !context_.get_record().is_alarmed) {
       context_.monitor.note_unrecorded_alarm();  // It has joined a freeze that began without one.
     }
-    if (epoch_ == 0) {
-      // Only a job needs to write until the stop point, and a failed alarm stops writes too.
-      stops_.set_early_flush(has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state())
-                                 ? EarlyFlush::kWithWritesRunning
-                                 : EarlyFlush::kWithWritesStopped);
-    }
+    update_early_flush();
     if (restart_without_unneeded_nodes()) {
       count_probe<"control.freeze_restarted_without_node">();
     }
     co_await sleep_for(context_.clock, kHoldPollPeriod);
   }
   co_return Ok{};
+}
+
+// Only a job needs to write until the stop point, and a failed alarm stops writes too.
+void CutAttempt::update_early_flush() {
+  is_flushing_early_ = true;
+  if (epoch_ == 0) {
+    const bool are_writes_needed = has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state());
+    stops_.set_early_flush(are_writes_needed && !(is_awaiting_jobs_ && get_time_until_last_safe_moment() <= 0s)
+                               ? EarlyFlush::kWithWritesRunning
+                               : EarlyFlush::kWithWritesStopped);
+  }
 }
 
 std::vector<NodeId> CutAttempt::list_nodes_to_stop() const {
@@ -263,18 +268,27 @@ std::optional<Duration> CutAttempt::find_max_flush_time() const {
   if (!is_flushing_early_) {
     return std::nullopt;
   }
-  return get_max_flush_time(wait_deadline_ - context_.clock.now(), get_freeze_margin(total_wait_time_));
+  return get_max_flush_time(wait_deadline_ - context_.clock.now() - predict_fixed_flush_time(context_),
+                            get_freeze_margin(total_wait_time_));
+}
+
+Duration CutAttempt::get_time_until_last_safe_moment() const {
+  return wait_deadline_ - context_.clock.now() -
+         get_freeze_reserve(predict_present_flush_time(context_), total_wait_time_);
 }
 
 // A freeze waits until the last safe moment for the pages that are dirty now, since `find_max_flush_time` bounds their
-// growth. A checkpoint waits for half of its time.
+// growth. That moment rests on an upper bound, so in the first half of the time it only stops the writes until the
+// early flush has made room again. A checkpoint waits for half of its time.
 Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
   if (!can_jobs_advance()) {
     return 0s;
   }
-  const Duration reserved_time = kind == wire::CutKind::kFreeze
-                                     ? get_freeze_reserve(predict_present_flush_time(context_), total_wait_time_)
-                                     : total_wait_time_ / 2;
+  Duration reserved_time = total_wait_time_ / 2;
+  if (kind == wire::CutKind::kFreeze) {
+    reserved_time = std::max(reserved_time, get_freeze_reserve(predict_fixed_flush_time(context_), total_wait_time_));
+    reserved_time = std::min(reserved_time, get_freeze_reserve(predict_present_flush_time(context_), total_wait_time_));
+  }
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
 }
 
@@ -288,7 +302,10 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
       co_await when_any(sleep_for(context_.clock, kRetryDelay), context_.writer.wait_for_change());
       restart_wait();
     }
-    const Duration wait_time = std::min(get_remaining_wait_time(wire::CutKind::kFreeze), kHoldPollPeriod);
+    Duration wait_time = std::min(get_remaining_wait_time(wire::CutKind::kFreeze), kHoldPollPeriod);
+    if (const Duration safe_time = get_time_until_last_safe_moment(); safe_time > 0s) {
+      wait_time = std::min(wait_time, safe_time);
+    }
     wire::HoldJobsRequestT request;
     request.directive = stops_.take_directive();
     request.timeout_seconds = to_seconds(wait_time);
@@ -334,6 +351,9 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
     if (get_remaining_wait_time(wire::CutKind::kFreeze) == 0s) {
       count_probe<"control.mid_step_cut">();
       co_return Ok{};
+    }
+    if (is_flushing_early_ || get_time_until_last_safe_moment() <= 0s) {
+      update_early_flush();
     }
     if (stops_.get_freeze_state() == FreezeState::kAlarmRetrying) {
       stops_.apply_freeze_event(FreezeEvent::kJobsNeedWrites);

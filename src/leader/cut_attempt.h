@@ -71,6 +71,8 @@ class CutAttempt : public AsyncScope {
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
+  /// From then on, the pages that are dirty now may need all the time that a freeze has left.
+  Duration get_time_until_last_safe_moment() const;
   bool can_jobs_advance() const { return !stops_.is_frozen() || may_admit_writes_; }
   /// Divides the time until `wait_deadline_` anew between the wait for jobs and its margin.
   void restart_wait();
@@ -81,6 +83,7 @@ class CutAttempt : public AsyncScope {
   Future<bool> wait_for_drop(std::vector<NodeId> initial_nodes, Epoch initial_directory_epoch);
   /// Keeps the disks busy until the stop point, and then restarts the attempt if it waits for a node in vain.
   Future<> supervise_freeze();
+  void update_early_flush();
   Future<> prepare(bool is_alarm);
   Future<std::vector<std::string>> poll_unheld_jobs();
   Future<> hold_jobs_for_freeze();

@@ -25,7 +25,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
       cuts_(context, stops_, store, reclaimer_),
       regions_(context, stops_),
       views_(context, store, stops_, leases, cuts_, reclaimer_, publisher_),
-      rebalancer_(context, stops_, store, reclaimer_, views_),
+      rebalancer_(context, stops_, store, reclaimer_, views_, publisher_),
       excluder_(context, stops_),
       membership_(context, stops_, credit_, leases, cuts_, reclaimer_, rebalancer_, views_),
       shutdowns_(context, store, stops_, cuts_, membership_),
@@ -60,6 +60,7 @@ Future<> GenerationLeader::start() {
   run_in_background("reclaiming disk space", reclaimer_.run());
   run_in_background("expiring orphaned exports", expire_orphaned_leases(*this, context_, reclaimer_));
   run_in_background("publishing the manifests of idle writers", publisher_.run());
+  run_in_background("publishing the manifests of drained nodes", publisher_.publish_drained_nodes());
   rebalancer_.start();
   run_in_background("excluding full disks", excluder_.run());
   run_in_background("enforcing detach deadlines", membership_.run());

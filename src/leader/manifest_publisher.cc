@@ -14,6 +14,7 @@ constexpr size_t kUsualRootCount = 8;
 /// Bounds the record while a silent node prevents that.
 constexpr size_t kMaxRootCount = 64;
 constexpr Duration kPublicationRetryDelay = 1s;
+constexpr Duration kDrainedRetryDelay = 10s;
 
 std::vector<NodeId> list_unmarked_nodes(const ClusterRecord& record) {
   return list_members(record, [&](const wire::MemberT& member) {
@@ -21,8 +22,9 @@ std::vector<NodeId> list_unmarked_nodes(const ClusterRecord& record) {
   });
 }
 
-Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root, const std::set<NodeId>& nodes) {
-  if (std::ranges::includes(nodes, list_unmarked_nodes(record))) {
+Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root, const std::set<NodeId>& nodes,
+                  bool keeps_roots) {
+  if (!keeps_roots && std::ranges::includes(nodes, list_unmarked_nodes(record))) {
     record.published_roots.clear();
   } else if (root && record.published_roots.size() >= kMaxRootCount) {
     return make_error(ErrorCode::kUnavailable, "the record already has {} published roots", kMaxRootCount);
@@ -87,25 +89,111 @@ Future<> ManifestPublisher::publish_idle_writers(OperationPriority priority) {
   co_return Ok{};
 }
 
-Future<> ManifestPublisher::refresh_manifests(StopController::Permit permit) {
-  if (context_.get_record().published_roots.empty()) {
-    return Ok{};
+void ManifestPublisher::set_drained_nodes(std::vector<NodeId> nodes) {
+  if (std::exchange(drained_nodes_, std::move(nodes)) != drained_nodes_) {
+    changed_.notify_all();
   }
-  // With no unmarked node, this only erases the roots.
-  return publish_manifests(std::move(permit), list_unmarked_nodes(context_.get_record()));
+}
+
+void ManifestPublisher::share_turn(const StopController::Permit& permit) {
+  shared_permit_ = permit;
+  changed_.notify_all();
+}
+
+std::vector<NodeId> ManifestPublisher::list_marked_drained_nodes() const {
+  std::vector<NodeId> nodes = drained_nodes_;
+  std::erase_if(nodes, [this](NodeId node) {
+    return context_.get_record().mode != wire::Mode::kRunning ||
+           !has_changed_since_base_cut(context_.get_record(), node) || !context_.monitor.is_reachable(node) ||
+           context_.monitor.has_restarted(node);
+  });
+  return nodes;
+}
+
+StopController::Permit ManifestPublisher::enqueue_view_change() {
+  StopController::Permit permit = std::exchange(own_permit_, {}).lock();
+  if (!permit) {
+    permit = stops_.enqueue(OperationPriority::kRoutine);
+  }
+  planned_permit_ = permit;
+  changed_.notify_all();
+  return permit;
+}
+
+Future<StopController::Permit> ManifestPublisher::acquire_urgent_turn() {
+  StopController::Permit permit;
+  while (shared_permit_.expired()) {
+    if (!planned_permit_.expired()) {
+      planned_permit_.lock()->set_priority(OperationPriority::kUrgentDetach);
+      permit.reset();
+    } else if (!permit) {
+      permit = stops_.enqueue(OperationPriority::kUrgentDetach);
+      permit->wait_for_turn().then(guard([this](const Result<>& /*result*/) { changed_.notify_all(); }));
+    }
+    if (permit && permit->has_turn()) {
+      own_permit_ = permit;
+      co_return std::move(permit);
+    }
+    co_await when_any(changed_.wait(), context_.monitor.wait_for_reports());
+  }
+  co_return shared_permit_.lock();
+}
+
+// Until then only the memory of such a node has the locations of its pages.
+Future<> ManifestPublisher::publish_drained_nodes() {
+  while (true) {
+    co_await mutex_.lock();  // A running publication may include them, and must not be preempted.
+    if (list_marked_drained_nodes().empty()) {
+      co_await when_any(changed_.wait(), context_.monitor.wait_for_reports());
+      continue;
+    }
+    StopController::Permit permit = co_await acquire_urgent_turn();
+    AsyncMutex::Lock lock = co_await mutex_.lock();
+    const std::vector<NodeId> nodes = list_marked_drained_nodes();
+    Result<> result = Ok{};
+    if (!nodes.empty()) {
+      count_probe<"control.drained_node_published">();
+      result = co_await publish_root(permit, nodes, true).as_result();
+    }
+    lock.reset();
+    permit.reset();
+    // Each attempt may preempt a checkpoint, so a node that fails is retried seldom.
+    if (subtract_nodes(nodes, list_marked_drained_nodes()) != nodes) {
+      const Duration delay = result.has_error(ErrorCode::kConflict) ? kRetryDelay : kDrainedRetryDelay;
+      co_await with_timeout(context_.clock, changed_.wait(), delay).as_result();
+    }
+  }
+}
+
+Future<> ManifestPublisher::refresh_manifests(StopController::Permit permit) {
+  const AsyncMutex::Lock lock = co_await mutex_.lock();
+  if (!context_.get_record().published_roots.empty()) {
+    // With no unmarked node, this only erases the roots.
+    co_await publish_root(std::move(permit), list_unmarked_nodes(context_.get_record()), false);
+  }
+  co_return Ok{};
 }
 
 Future<> ManifestPublisher::publish_manifests(StopController::Permit permit, std::vector<NodeId> nodes) {
+  const AsyncMutex::Lock lock = co_await mutex_.lock();
+  std::erase_if(nodes, [this](NodeId node) { return !has_changed_since_base_cut(context_.get_record(), node); });
+  if (!nodes.empty()) {
+    co_await publish_root(std::move(permit), std::move(nodes), false);
+  }
+  co_return Ok{};
+}
+
+Future<> ManifestPublisher::publish_root(StopController::Permit permit, std::vector<NodeId> nodes, bool keeps_roots) {
   const NodeSet quiet_nodes = quiet_nodes_ = std::make_shared<std::set<NodeId>>(nodes.begin(), nodes.end());
   if (const std::vector<NodeId> unmarked_nodes = list_unmarked_nodes(context_.get_record());
-      context_.get_record().published_roots.size() >= kUsualRootCount &&
+      !keeps_roots && context_.get_record().published_roots.size() >= kUsualRootCount &&
       context_.monitor.select_unreachable(unmarked_nodes).empty()) {
     quiet_nodes->insert(unmarked_nodes.begin(), unmarked_nodes.end());
   }
   const std::optional<wire::BlobT> root = co_await permit->make_preemptible(store_root(quiet_nodes));
   // A formation that lacks this commit still has the marks.
-  RecordWriter::Mutation commit = [root, quiet_nodes](ClusterRecord& record) {
-    return add_root(record, root, *quiet_nodes);
+  RecordWriter::Mutation commit = [root, quiet_nodes, keeps_roots](ClusterRecord& record) {
+    return add_root(record, root, *quiet_nodes, keeps_roots);
   };
   co_return co_await context_.writer.update_unreplicated(std::move(commit));
 }

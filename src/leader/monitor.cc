@@ -19,6 +19,7 @@ Monitor::Monitor(wire::Router& router, wire::FanoutTree& tree, RecordWriter& wri
                  Function<void(wire::HeartbeatT&)> prepare_heartbeat)
     : messenger_(router, kAnyGeneration),
       clock_(router.get_clock()),
+      network_(router.get_network()),
       tree_(tree),
       writer_(writer),
       prepare_heartbeat_(std::move(prepare_heartbeat)) {}
@@ -111,6 +112,18 @@ std::vector<NodeId> Monitor::select_restarted(std::vector<NodeId> nodes) const {
   return nodes;
 }
 
+// The leader drops no node that it reaches, so every node must be able to reach that node by the leader's path.
+void Monitor::add_relay_hints(const std::vector<NodeId>& nodes, wire::HeartbeatT& heartbeat) const {
+  for (const NodeId node : nodes) {
+    const NodeId dialed_relay = network_.get_relay(node);
+    const NodeId relay = dialed_relay != NodeId::kNone ? dialed_relay : get_report(node).leader_relay;
+    if (relay != NodeId::kNone || !is_reachable(node)) {
+      heartbeat.indirect_nodes.push_back(node);
+      heartbeat.relays.push_back(is_reachable(node) ? relay : NodeId::kNone);
+    }
+  }
+}
+
 Future<Monitor::Jobs> Monitor::send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic) {
   const ClusterRecord& record = writer_.get_record();
   std::vector<NodeId> nodes = list_attached_nodes(record);
@@ -120,6 +133,7 @@ Future<Monitor::Jobs> Monitor::send_heartbeat(Duration timeout, bool include_job
   heartbeat.generation = record.generation;
   heartbeat.round = ++round_;
   heartbeat.include_jobs = include_jobs;
+  add_relay_hints(nodes, heartbeat);
   prepare_heartbeat_(heartbeat);
 
   const TimePoint send_time = clock_.now();

@@ -74,11 +74,13 @@ class Monitor : public AsyncScope {
   /// Extends the `grace_end_time` of the unreachable `node` if `proxy` reaches it.
   Future<> probe_through_proxy(NodeId node, NodeId proxy);
   void probe_unreachable_nodes();
+  void add_relay_hints(const std::vector<NodeId>& nodes, wire::HeartbeatT& heartbeat) const;
   void record_reply(NodeId node, uint64_t round, TimePoint send_time, Result<wire::NodeReportT> reply,
                     Duration timeout);
 
   wire::Messenger messenger_;
   Clock& clock_;
+  Network& network_;
   wire::FanoutTree& tree_;
   RecordWriter& writer_;
   Function<void(wire::HeartbeatT&)> prepare_heartbeat_;

@@ -77,6 +77,7 @@ Future<> Rebalancer::watch_reports() {
 void Rebalancer::wake_loops() {
   ++wakeup_count_;
   wakeup_.notify_all();
+  publisher_.set_drained_nodes(departures_.list_nodes(Stage::kDrained));
 }
 
 Future<> Rebalancer::run_loop(Future<bool> (Rebalancer::*step)()) {

@@ -14,10 +14,11 @@ namespace floe {
 class Rebalancer : public AsyncScope {
  public:
   Rebalancer(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer,
-             ViewChanger& views)
+             ViewChanger& views, ManifestPublisher& publisher)
       : context_(context),
         reclaimer_(reclaimer),
         views_(views),
+        publisher_(publisher),
         departures_(context, stops, [this] { wake_loops(); }),
         migrations_(context, stops, store, reclaimer, departures_) {}
 
@@ -49,6 +50,7 @@ class Rebalancer : public AsyncScope {
   const LeaderContext& context_;
   Reclaimer& reclaimer_;
   ViewChanger& views_;
+  ManifestPublisher& publisher_;
   Departures departures_;
   MigrationScheduler migrations_;
   /// The task hosts for which the tasks were last rebalanced.

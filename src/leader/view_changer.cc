@@ -124,7 +124,7 @@ void ViewChanger::expedite_change() {
 }
 
 Future<> ViewChanger::change_view(std::vector<NodeId> departing_nodes, std::vector<NodeId> drained_nodes) {
-  const StopController::Permit permit = stops_.enqueue(OperationPriority::kRoutine);
+  const StopController::Permit permit = publisher_.enqueue_view_change();
   Result<> result = co_await prepare_change(permit, std::move(departing_nodes), std::move(drained_nodes)).as_result();
   if (result) {
     result = co_await run_drained_attempt(permit).as_result();
@@ -133,7 +133,7 @@ Future<> ViewChanger::change_view(std::vector<NodeId> departing_nodes, std::vect
     spdlog::warn("the view change starts again: {}", result.error().message);
     permit->set_priority(OperationPriority::kFreezePrerequisite);
     const AsyncMutex::Lock placement_lock = co_await bypass_selected_nodes(reclaimer_.get_placement_mutex().lock());
-    result = co_await repeat_attempts().as_result();
+    result = co_await repeat_attempts(permit).as_result();
   }
   stops_.set_departing_nodes({});
   co_return result;
@@ -144,7 +144,10 @@ Future<> ViewChanger::prepare_change(StopController::Permit permit, std::vector<
   const uint64_t ready_version = context_.get_record().version;
   nodes_awaiting_stop_point_ = departing_nodes;
   awaited_permit_ = permit;
-  co_await permit->wait_for_turn();
+  if (!permit->has_turn()) {
+    co_await permit->wait_for_turn();
+  }
+  publisher_.share_turn(permit);
   nodes_awaiting_stop_point_.clear();
   awaited_permit_.reset();
 
@@ -202,15 +205,16 @@ Future<> ViewChanger::stop_and_recover() {
   }
   const StopController::Permit permit =
       co_await bypass_selected_nodes(stops_.acquire(OperationPriority::kFreezePrerequisite));
+  publisher_.share_turn(permit);
   const AsyncMutex::Lock placement_lock = co_await bypass_selected_nodes(reclaimer_.get_placement_mutex().lock());
   if (!is_needed()) {
     co_return Ok{};
   }
   stops_.stop(list_survivors(list_drop_candidates(context_)), StopLevel::kAllStopped, kMaxStopTime, true).detach();
-  co_return co_await repeat_attempts();
+  co_return co_await repeat_attempts(permit);
 }
 
-Future<> ViewChanger::repeat_attempts() {
+Future<> ViewChanger::repeat_attempts(StopController::Permit permit) {
   const TimePoint start_time = context_.clock.now();
   while (true) {
     if (const std::vector<NodeId> nodes = select_nodes();
@@ -228,6 +232,9 @@ Future<> ViewChanger::repeat_attempts() {
     }
     if (!context_.get_record().is_reassigning) {
       stops_.set_departing_nodes({});
+      // A publication that shares the turn may keep it longer.
+      stops_.resume();
+      permit->set_priority(OperationPriority::kUrgentDetach);
       co_return Ok{};
     }
     count_probe<"control.drop_repeated">();

@@ -43,7 +43,7 @@ class ViewChanger : public AsyncScope {
   Result<> check_drop(std::vector<NodeId> lost_nodes) const;
 
   /// Makes the infrastructure nodes the homes, and detaches the drained `departing_nodes`. A failure changes nothing.
-  /// The other `drained_nodes` publish their manifests too, since none can while the view change is open.
+  /// The other `drained_nodes` publish their manifests first too.
   Future<> change_view(std::vector<NodeId> departing_nodes, std::vector<NodeId> drained_nodes);
   /// Whether nothing but another stop point delays the detach of `node`.
   bool is_awaiting_stop_point(NodeId node) const { return contains_node(nodes_awaiting_stop_point_, node); }
@@ -67,7 +67,7 @@ class ViewChanger : public AsyncScope {
   Future<> run_drained_attempt(StopController::Permit permit);
   Future<> stop_and_recover();
   /// The caller holds the placement lock, and has stopped the nodes.
-  Future<> repeat_attempts();
+  Future<> repeat_attempts(StopController::Permit permit);
   Future<> run_attempt(DropPlan plan);
   /// Fails with kDataLoss if a readmitted node has not sealed the base cut, and the disks of `plan` cannot restore it.
   Future<> verify_readmitted_disks(DropPlan plan);

@@ -27,6 +27,14 @@
 namespace floe {
 namespace {
 
+RelayHints read_relay_hints(NodeId leader, const wire::HeartbeatT& heartbeat) {
+  RelayHints hints{.default_relay = leader};
+  for (size_t index = 0; index < std::min(heartbeat.indirect_nodes.size(), heartbeat.relays.size()); ++index) {
+    hints.relay_by_peer.emplace(heartbeat.indirect_nodes[index], heartbeat.relays[index]);
+  }
+  return hints;
+}
+
 /// After this long a new job starts, and its checkpoint takes it at a later step boundary.
 constexpr Duration kMaxJobStartDelay = 3s;
 
@@ -330,6 +338,8 @@ class Node::Components : public AsyncScope {
     wire::NodeReportT report;
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       router_.get_requests().record_heartbeat(heartbeat.send_time);
+      environment_.network.set_relay_hints(read_relay_hints(leader, heartbeat));
+      report.leader_relay = environment_.network.get_relay(leader);
       safety_.handle_heartbeat(heartbeat);
       if (battery_) {
         battery_->handle_heartbeat(heartbeat);

@@ -28,6 +28,7 @@ class AbsentNetwork : public Network {
   }
   void connect(NodeId /*peer*/, Lane /*lane*/) override {}
   void disconnect(NodeId /*peer*/) override {}
+  void set_relay_hints(RelayHints /*hints*/) override {}
 };
 
 class TaskApiTest : public testing::Test, public TestJobCluster {

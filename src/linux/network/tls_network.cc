@@ -29,6 +29,9 @@ constexpr Duration kRevocationRetryDelay = 1s;
 constexpr Duration kMinRelayDialInterval = 250ms;
 /// Links that break together need their relays together, so this many dials may exceed that rate.
 constexpr int kRelayDialBurstCount = 16;
+/// The hint is usually the leader, which should carry a link only if other nodes cannot. By the time that this many
+/// relays have been tried, it has also withdrawn its hint for a dead peer.
+constexpr size_t kRelayCountBeforeHint = 2;
 
 /// A thread that runs the channels of lanes other than the control lane.
 class Worker {
@@ -148,6 +151,8 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
 
   void connect(NodeId peer, Lane lane) override { get_link(peer, lane).keep_open(); }
   void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
+  void set_relay_hints(RelayHints hints) override { relay_hints_ = std::move(hints); }
+  NodeId get_relay(NodeId peer) override { return get_peer(peer).shared.relay; }
   std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
 
   bool is_known_to_be_stopped(NodeId peer) override {
@@ -254,6 +259,12 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   }
 
   const LinkPeer* choose_relay(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
+    // A peer with a hint is alive, so these dials need no limit.
+    if (const NodeId hint = relay_hints_.get_relay(target.id);
+        hint != NodeId::kNone && hint != context_.self && hint != target.id && !get_peer(hint).shared.address.empty()) {
+      const bool is_due = tried_relays.size() >= kRelayCountBeforeHint && std::ranges::count(tried_relays, hint) == 0;
+      return is_due ? &get_peer(hint).shared : choose_connected_peer(target, tried_relays);
+    }
     if (target.relay == NodeId::kNone) {
       const TimePoint now = context_.loop.now();
       if (now + kRelayDialBurstCount * kMinRelayDialInterval < next_relay_time_) {
@@ -332,6 +343,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   LinkContext context_;
   std::shared_ptr<Receiver> receiver_;
   size_t bulk_link_count_ = 0;
+  RelayHints relay_hints_;
   TimePoint next_relay_time_;
   std::minstd_rand random_{context_.incarnation};
   std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.

@@ -1,0 +1,10 @@
+# L432: A short alarm interrupted a job with most of its time left
+
+State: fixed
+
+- **Found by** `BoundaryOracle`. An alarm of 3 s cut a job after 0.3 s. The flush was predicted to take 2.3 s, and took 0.1 s.
+- **Cause.** The last safe moment rests on an upper bound, which assumes that no page compresses, and the decision was never revised. The
+  falling credit also left no time for the commits and the disks' latency, so writers could force that moment.
+- **Fix.** In the first half of the time, the last safe moment only stops the writes. They resume once the early flush has made room.
+  The credit leaves the fixed part of the flush its time. The oracle is unchanged.
+- **Test.** `AlarmAfterManyWrites`.
