@@ -152,7 +152,9 @@ TREE = """
     "rm -r old; mkdir old; echo 3 > old/new",
     "mv old other/moved; mkdir staged; cp data staged; mv staged old",
     "chmod 700 data other; touch data; [ $(id -u) != 0 ] || chown 56 data other",
-], ids=["creation", "forced_links", "rotation", "removal", "moved_directories", "attributes"])
+    "rm data latest; mkdir data latest; echo 3 > data/new; echo 4 > latest/new; rm -r old; echo 5 > old",
+    "mv old/inner other; rm -r old; ln -s other old",
+], ids=["creation", "forced_links", "rotation", "removal", "moved_directories", "attributes", "types", "redirection"])
 def test_each_restore_brings_back_the_directories_links_and_attributes_of_its_cut(cluster, jobs, command):
     cluster.create(1, checkpoint_interval="off")
     subprocess.run(TREE, shell=True, check=True, cwd=jobs.directory)

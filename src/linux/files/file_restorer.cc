@@ -67,17 +67,16 @@ std::optional<ContentDigest> FileRestorer::compare_contents(const DirectoryEntry
   return difference;
 }
 
-bool FileRestorer::check_restorable() {
+bool FileRestorer::check_restorable(bool is_absent) {
   // An earlier rollback has changed only bytes that the entries before it have saved.
   const std::vector<HistoryEntry>& entries = history_.get_entries();
   const auto lacks_bytes = [&](const HistoryEntry& entry) {
     return entry.file.unsaved_offset < origin_.size && (is_write_version(entry.version) || &entry == &entries.front());
   };
-  const DirectoryEntry present = open_directory_entry(path_);
+  const DirectoryEntry present = is_absent ? DirectoryEntry() : open_directory_entry(path_);
   const mode_t mode = present.status.st_mode;
   checked_status_ = present.status;
-  if ((mode == 0 && errno != ENOENT && errno != ENOTDIR) || (S_ISREG(mode) && !present.file) ||
-      (mode != 0 && origin_.mode != 0 && S_ISDIR(mode) != S_ISDIR(origin_.mode)) ||
+  if ((mode == 0 && !is_absent && errno != ENOENT && errno != ENOTDIR) || (S_ISREG(mode) && !present.file) ||
       std::ranges::any_of(entries, lacks_bytes) || history_.has_foreign_bytes(present.get_size()) ||
       (mode != 0 && (!S_ISREG(mode) || present.get_size() > 0) && history_.is_foreign_entry(present)) ||
       !has_original_tail(present)) {
@@ -271,7 +270,8 @@ Result<> FileRestorer::restore_contents(const DirectoryEntry& present) {
 // A change of the owner clears the setuid bit, so the mode follows it.
 Result<> FileRestorer::restore_attributes() {
   struct stat status {};
-  if (!must_restore_attributes_ || origin_.mode == 0 || ::lstat(path_.c_str(), &status) != 0) {
+  if (!must_restore_attributes_ || origin_.mode == 0 || ::lstat(path_.c_str(), &status) != 0 ||
+      (status.st_mode & S_IFMT) != (origin_.mode & S_IFMT)) {
     return Ok{};
   }
   const bool has_owner = status.st_uid == origin_.user_id && status.st_gid == origin_.group_id;

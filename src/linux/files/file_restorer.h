@@ -20,8 +20,11 @@ class FileRestorer {
   bool was_removed() const { return (origin_.size > 0 && history_.has_removal()) || history_.has_flag(kHasMoved); }
 
   /// Whether the present file and the saved blocks together are the original file, and no other program is known to
-  /// have changed what a rollback would replace.
-  bool check_restorable();
+  /// have changed what a rollback would replace. With `is_absent`, a link or a file has taken the place of a directory
+  /// above the path.
+  bool check_restorable(bool is_absent);
+  /// As in `st_mode`, of what `check_restorable` has found.
+  mode_t get_present_mode() const { return checked_status_.st_mode; }
   /// Requires `check_restorable`. Fails with kConflict if the path must be named: it is left as it is, it lacks its
   /// attributes, or the replaced bytes may be another program's and are kept in PATH.floe-N.
   Result<> restore_entry();

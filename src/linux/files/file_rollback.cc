@@ -78,6 +78,9 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
   std::set<std::string> named_paths = find_aliased_paths(*histories);
   std::set<std::string> replaced_paths;
+  // The paths that are no directory now, and those that were none at the cut.
+  std::set<std::string> present_files;
+  std::set<std::string> original_files;
   std::vector<FileRestorer> restorers;
   bool is_removed_file_lost = false;
   for (const auto& [path, history] : *histories) {  // A directory precedes its files.
@@ -85,31 +88,53 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
       continue;
     }
     FileRestorer restorer(path, history, log, rollback.must_log_changes);
+    const bool is_absent = has_ancestor(present_files, path);
     if (rollback.is_listing_only || history.has_flag(kHasUnloggedFiles) || named_paths.contains(path) ||
-        has_ancestor(named_paths, path) || !restorer.check_restorable()) {
+        has_ancestor(named_paths, path) || !restorer.check_restorable(is_absent)) {
       named_paths.insert(path);
       is_removed_file_lost |= restorer.was_removed();
       continue;
     }
-    if (restorer.get_origin().mode == 0 || history.has_removal()) {
+    const mode_t original_mode = restorer.get_origin().mode;
+    if (original_mode == 0 || history.has_removal()) {
       replaced_paths.insert(path);
     }
-    restorers.push_back(std::move(restorer));
+    if (restorer.get_present_mode() != 0 && !S_ISDIR(restorer.get_present_mode())) {
+      present_files.insert(path);
+    }
+    if (original_mode != 0 && !S_ISDIR(original_mode)) {
+      original_files.insert(path);
+    }
+    if (original_mode != 0 || !is_absent) {
+      restorers.push_back(std::move(restorer));
+    }
   }
   const auto restore_entry = [&](FileRestorer& restorer) {
     // Any file that was created or overwritten may hold the only copy of a removed one.
-    const bool must_keep = is_removed_file_lost && (restorer.get_origin().mode == 0 || restorer.has_saved_blocks());
+    const bool must_keep = (is_removed_file_lost && (restorer.get_origin().mode == 0 || restorer.has_saved_blocks())) ||
+                           has_ancestor(named_paths, restorer.get_path());
     return name_conflict(must_keep ? make_error(ErrorCode::kConflict, "") : restorer.restore_entry(),
                          restorer.get_path(), named_paths);
   };
-  for (FileRestorer& restorer : restorers) {
-    if (restorer.get_origin().mode != 0) {
+  // A directory is emptied before a file returns to its place. Other deletions come last, so that no failure leaves a
+  // renamed file under neither of its names.
+  const auto is_below_file = [&](const FileRestorer& restorer) {
+    return has_ancestor(original_files, restorer.get_path());
+  };
+  for (FileRestorer& restorer : restorers | std::views::reverse) {
+    if (is_below_file(restorer)) {
       FLOE_RETURN_IF_ERROR(restore_entry(restorer));
     }
   }
-  // Deletions come last, so that no failure leaves a renamed file under neither of its names. A directory follows its
-  // files.
+  for (FileRestorer& restorer : restorers) {
+    if (restorer.get_origin().mode != 0 && !is_below_file(restorer)) {
+      FLOE_RETURN_IF_ERROR(restore_entry(restorer));
+    }
+  }
   for (FileRestorer& restorer : restorers | std::views::reverse) {
+    if (is_below_file(restorer)) {
+      continue;
+    }
     FLOE_RETURN_IF_ERROR(restorer.get_origin().mode == 0
                              ? restore_entry(restorer)
                              : name_conflict(restorer.restore_attributes(), restorer.get_path(), named_paths));
