@@ -22,8 +22,28 @@ The new home commits, not the old one. If the old home committed and then died, 
 
 ## Costs
 
-- A job's start takes up to three commits with their seals, and a move of tasks two. Before, a node paid one after each cut.
+- A job's start takes up to four commits with their seals, and a move to a new host three. Before, a node paid one after each cut.
 - A request for a job may first go to a former home. The sender then asks the leader for the record.
 - Jobs gather on the nodes that run them, so the limit of 128 for each home evicts finished jobs sooner.
-- A node counts as a host from just before its first task starts. The home probes it before and after that commit, so that a node that is already
-  dead never stays recorded.
+
+## Idle hosts
+
+Every recorded host counted as holding progress, also a joiner whose processes were still starting (L212) and a node whose tasks had exited (L33).
+
+| Option | Result |
+|---|---|
+| The leader asks the home whether it can do without a silent host | No commit in the common case. But a drop is no longer a function of the record, and a rollback, a freeze and the status would each have to wait for the answer. |
+| The home gives up a silent new host by itself | The host may only be slow, and its processes would run beside their successors. |
+| Cancel the home's calls by rebuilding the job from its record | Two assignments could then overlap on a surviving host. |
+| **The location lists the idle hosts, and a drop removes them** | Chosen. The drop fences the host. The home's calls to it then complete with an empty reply, and it places the tasks again. |
+
+Four details made it hold.
+
+- The home probes before and after the commit that activates a host, and withdraws it if the host has died meanwhile.
+- The pages of a task that moves to an idle host stream only once its processes have started, unless the old host is leaving. Otherwise the
+  stream made the new host a writer. The move no longer overlaps the start with the stream.
+- A host that restores files is active from the start. A dropped node that went on truncating a file would remove later records.
+- A finished relay can die with a release that it has not forwarded, so the home repeats the last release to the relay's children.
+
+A job that runs only on batteries has its home on a mains node, preferably one that has unsaved writes anyway. That node cannot be dropped
+while the job runs, but it is on the UPS, and a laptop is not.

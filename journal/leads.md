@@ -9,9 +9,6 @@ Testers and developers (all models) reproduced each of these, or found it in the
 |---|---|---|
 | Replaced processes | The first checkpoint splits a log if each process truncates it in its first step, rotates it, or a wrapper moves it. An implicit Fortran unit loses its first record. A Zarr dataset that each start recreates is erased, and is not named. At 36616be only a move or a restore did so. | Floe learns what a start does only from a later process. |
 | Slow processes | With a start of 5 s, an open log and a checkpoint every 3 s, a task made 102 steps in 30 s, against 484 at 36616be. With a thread that outlives `floe_run_task`, a cut took 10 s instead of 0.08 s, and named a complete log. | Each cut replaces the process, whatever that costs. |
-| New hosts | A node that joins beside a job without `--on`, and dies in that view change, is never dropped, and the freeze fails (3 of 3). Its reason often names no node. `tests/bindings/test_joining_hosts.py` is the expected failure. | `has_job_progress` counts a recorded host whose tasks have run no step. |
-| Short deadlines | Seen once: an alarm of 8 s failed as it waited for a node that had already been dropped. Its retry completed. | By reading: with less than `kAnswerTimeout` left, `poll_unheld_jobs` sends the dead node a request that outlasts the drop. |
-| Homes | By reading: a job that runs only on laptops has its home on one, whose unannounced suspend fails a freeze even if it owns no page. At 36616be it could be dropped. | A home is one of the job's hosts. |
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
 
 ## Not diagnosed

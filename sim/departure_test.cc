@@ -106,14 +106,16 @@ TEST_F(Departure, DroppedNodeRejoinsAlthoughEveryNodeThatItKnowsHasLeft) {
 
 TEST_F(Departure, HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader) {
   battery_nodes = {kNode4};
-  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+  bool has_stepped = false;
+  step = [&](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    has_stepped = has_stepped || machine.id == kNode4;
     return sleep_through_step(machine, 100ms);
   };
   start_cluster();
   expect_completed(start_cut());
   cluster->get_cut_oracle().record_node_loss();
   run_job({kNode1, kNode4});
-  ASSERT_TRUE(wait_until([this] { return cluster->find_participant(kNode4)->get_jobs().get_task_count() > 0; }));
+  ASSERT_TRUE(wait_until([&] { return has_stepped; }));
   cluster->pause(kNode4);
   run_for(3 * options.node.node_timeout);
   const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});

@@ -113,7 +113,7 @@ TEST_F(JobOutageTest, LaptopDiesAfterTheJobThatOnlyItRanHasStopped) {
     run_for(1s);
     ASSERT_EQ(get_job().state, state == wire::JobState::kDone ? state : wire::JobState::kRunning);
     if (state == wire::JobState::kPaused) {
-      ASSERT_EQ(get_job_home(), kNode3);
+      ASSERT_NE(get_job_home(), kNode3);
       call<wire::JobSummaryT>(wire::ControlJobRequestT{.name = "job", .action = wire::JobAction::kPause});
       run_for(1s);
     }

@@ -44,7 +44,7 @@ class ScriptedCluster : public testing::Test {
     cluster_operator.emplace(*cluster);
     cluster_operator->set_entry_node(kNode0);
     cluster->register_program("/step", [this](SimulatedProcess& process, NodeId node) {
-      return run_program(process, cluster->get_machine(node), step, has_ring_neighbors);
+      return run_program(process, cluster->get_machine(node), *this);
     });
     for (const NodeId node : battery_nodes) {
       cluster->get_node_options(node).is_battery = true;
@@ -170,26 +170,33 @@ class ScriptedCluster : public testing::Test {
   Step step;
   /// Whether each task declares the next as its neighbour.
   bool has_ring_neighbors = false;
+  /// How long a task's process runs before it connects.
+  std::map<NodeId, Duration> start_time_by_node;
+  NodeId last_exit_node = NodeId::kNone;
   std::optional<CheckedCluster> cluster;
   std::optional<Operator> cluster_operator;
   PageIndex first_page = 0;
 
  private:
-  static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, const Step& step,
-                                 bool has_ring_neighbors) {
+  static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, ScriptedCluster& test) {
+    if (test.start_time_by_node.contains(machine.id)) {
+      co_await sleep_for(machine.clock, test.start_time_by_node.at(machine.id));
+    }
     const wire::AttachRequestT request{.job_id = process.get_number(kJobIdVariable),
                                        .task_index = process.get_command().task_index};
     co_await process.call<wire::AttachReplyT>(request);
     co_await machine.mapping.attach_client(process.get_client());
     const StepFunction run_step = [&](SimulatedProcess& self, SimulatedTask& task) {
-      return step(self, task, machine);
+      return test.step(self, task, machine);
     };
     TaskOptions task_options;
-    if (has_ring_neighbors) {
+    if (test.has_ring_neighbors) {
       task_options.neighbors.emplace().push_back((process.get_number(kTaskIndexVariable) + 1) %
                                                  process.get_number(kTaskCountVariable));
     }
-    co_return co_await run_task(process, run_step, task_options);
+    const int exit_code = co_await run_task(process, run_step, task_options);
+    test.last_exit_node = machine.id;
+    co_return exit_code;
   }
 
   std::map<NodeId, ClientId> clients_;

@@ -129,6 +129,9 @@ class ViewChangeAlarm {
   void record_task_hosts() {
     for (const auto& location : cluster_.get_record().job_locations) {
       task_hosts_.insert(location->hosts.begin(), location->hosts.end());
+      if (!location->hosts.empty()) {
+        task_hosts_.insert(location->home);
+      }
     }
   }
   bool run_until(Function<bool()> predicate, Duration timeout) {
@@ -376,7 +379,7 @@ class ViewChangeAlarm {
   bool do_laptops_write_ = false;
   size_t max_leaving_mains_count_ = 0;
   std::vector<NodeId> idle_nodes_;
-  /// The nodes that have been given a task since the idle nodes' writes were saved.
+  /// The nodes that have been given a task, or a running job, since the idle nodes' writes were saved.
   std::set<NodeId> task_hosts_;
   std::set<NodeId> leaving_mains_nodes_;
   std::set<NodeId> dead_nodes_;

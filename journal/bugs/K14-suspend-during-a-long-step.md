@@ -12,5 +12,8 @@ State: fixed
   skips its invalidations until it next serves it a read, so the resume needs no message.
 - **Rejected.** A drop, since the job would wait for the lost task after a thaw. Skipping the acknowledgement of any reader whose lease has
   ended, since its next lease could overtake the invalidation; that needs a fence in the cluster record.
-- **Limit.** A suspend that logind does not announce is the death of a task's host ([K7](K7-dead-writer.md)).
-- **Tests.** `SuspendDuringALongStep` and `SuspendedReaderTest` in `sim/laptop_return_test.cc`; `test_a_suspend_during_a_long_step_defeats_no_freeze`.
+- **Third cause.** A job that ran only on laptops had its home on one, so a freeze needed that laptop even if it owned no page.
+- **Third fix.** The home is a mains node. A freeze leaves out a laptop that has suspended unannounced and owns no page, and saves its job in mid-step.
+- **Limit.** A laptop that suspends unannounced with stores that only it has is a dead writer ([K7](K7-dead-writer.md)).
+- **Tests.** `OnlyHostIsALaptopThatSuspendsUnannounced` in `sim/idle_host_test.cc`;
+  `SuspendDuringALongStep` and `SuspendedReaderTest` in `sim/laptop_return_test.cc`; `test_a_suspend_during_a_long_step_defeats_no_freeze`.

@@ -9,7 +9,6 @@ State: fixed
   its homes, the reassignment must finish. That needs every node, and `check_droppable` refuses a drop until then.
 - **Fix:** [One restartable view change](../view-change.md). An earlier patch, which was never merged, instead let a drop interrupt the reassignment
   and then resumed it. It passed 2,000 seeds, but added 200 lines and three fields to two procedures that had to know each other's states.
-- **Tests:** `sim/view_change_test.cc` and `tests/test_view_change.py`.
-
-**What remains.** A job may record a joining node as a host during its view change. That node then cannot be dropped, although no step has run on it
-([leads](../leads.md#reproduced)).
+- **Second cause:** A job recorded a joining node as a host, which then could not be dropped, although no step had run on it.
+- **Second fix:** Such a host is [idle](../job-homes.md#idle-hosts) until its first release. A failed cut's reason names every silent node.
+- **Tests:** `sim/view_change_test.cc`, `tests/test_view_change.py`, `sim/idle_host_test.cc` and `tests/bindings/test_joining_hosts.py`.

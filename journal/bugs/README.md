@@ -37,7 +37,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L30](L30-asynchronous-fuse-read.md) | An io_uring read from a FUSE file missed the freeze | fixed |
 | [L31](L31-old-disks-replace-newer-cut.md) | Old disks started a history that replaced a newer cut | fixed |
 | [L32](L32-job-placed-on-dead-node.md) | A job was placed on a dead node, which could then not be dropped | fixed |
-| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | partly fixed |
+| [L33](L33-host-of-finished-task.md) | A node whose task had ended could not be dropped while the job ran | fixed |
 | [L34](L34-drop-marks-new-job-home.md) | One drop made a second idle node undroppable | fixed |
 | [L35](L35-paused-restore-bars-drop.md) | After `restore --paused`, a job's idle home could not be dropped | fixed |
 | [L36](L36-repaired-damage-bars-drop.md) | Damage that had been repaired still barred a drop | fixed |
@@ -122,7 +122,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L204](L204-export-replaces-descriptor-file.md) | An export to `/dev/fd/3` replaced a file that was open for appending | fixed |
 | [L205](L205-hung-disk-delays-formation.md) | A hung disk delays the formation after most controllers reboot | fixed |
 | [L210](L210-disk-without-inodes.md) | One disk without a free inode defeated every freeze | fixed |
-| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | partly fixed |
+| [L212](L212-death-during-reassignment.md) | A node that dies during a reassignment defeats the freeze | fixed |
 | [L220](L220-sole-controller-hangs-in-a-change.md) | The only controller's disk hangs while a third node joins | fixed |
 | [L221](L221-damage-is-only-counted.md) | A cut counted its damaged disks, but did not name them | fixed |
 | [L222](L222-stale-relay-mark.md) | A link that had been relayed never served as a relay again | fixed |
@@ -361,7 +361,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
 | [K10](K10-permanent-truncation.md) | A restore's truncation of an append-only file was permanent | fixed |
-| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | partly fixed |
+| [K14](K14-suspend-during-a-long-step.md) | A laptop suspended with the only copies of pages | fixed |
 | [K15](K15-unmediated-writes.md) | Inline vectored calls, devices and other processes bypass the page protocol | partly fixed |
 | [K16](K16-blocked-fence-signal.md) | A thread that blocked signal 33 read stale pages | fixed |
 | [K17](K17-child-runs-after-wake.md) | A task's child can write to the job's files after its machine wakes | fixed |

@@ -44,9 +44,9 @@ PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPag
       working_sets_(working_sets),
       writeback_(writeback) {
   messenger_.receive<wire::StreamTaskPagesT>(
-      [this](NodeId /*home*/, const auto& message) { start_streams(message).detach(); });
+      [this](NodeId /*home*/, const auto& message) { handle_stream_message(message); });
   messenger_.serve<wire::WaitForTaskPagesRequestT>(
-      [this](NodeId /*home*/, const auto& request) { return wait_for_pages(request.job_id); });
+      [this](NodeId /*home*/, const auto& request) { return wait_for_pages(request.job_id, request.is_for_old_host); });
   messenger_.serve<wire::FetchPagesRequestT>(
       [this](NodeId /*old_host*/, auto request) { return fetch_pages(std::move(request)); });
 }
@@ -129,14 +129,25 @@ void PageStreamer::plan_batches(Plan& plan, PageRun slice) {
   }
 }
 
-Future<> PageStreamer::start_streams(wire::StreamTaskPagesT message) {
+void PageStreamer::handle_stream_message(const wire::StreamTaskPagesT& message) {
+  std::erase_if(deferred_plan_by_job_, [&](const auto& entry) {
+    return entry.first == message.job_id || !working_sets_.get_jobs().contains(entry.first);
+  });
   const auto job = working_sets_.get_jobs().find(message.job_id);
   if (job == working_sets_.get_jobs().end()) {
-    co_return Ok{};
+    return;
   }
   Plan plan{.message = message, .tasks = job->second.tasks, .written_runs = job->second.attribute_written_pages()};
+  if (message.is_deferred) {
+    deferred_plan_by_job_.emplace(message.job_id, std::move(plan));
+  } else {
+    start_streams(std::move(plan)).detach();
+  }
+}
+
+Future<> PageStreamer::start_streams(Plan plan) {
   const uint64_t initial_deprioritization_count = deprioritization_count_;
-  const auto planned_job_id = planned_job_ids_.insert(message.job_id);
+  const auto planned_job_id = planned_job_ids_.insert(plan.message.job_id);
   LocalPages::SliceVisitor plan_slice = [&](PageRun slice) -> Result<> {
     plan_batches(plan, slice);
     return Ok{};
@@ -245,7 +256,10 @@ bool PageStreamer::must_job_wait(uint64_t job_id) const {
          kMaxStepDelayFraction * to_seconds(deadline_) * static_cast<double>(progress.sent_page_count);
 }
 
-Future<> PageStreamer::wait_for_pages(uint64_t job_id) {
+Future<> PageStreamer::wait_for_pages(uint64_t job_id, bool is_old_host) {
+  if (auto deferred = deferred_plan_by_job_.extract(job_id); deferred && is_old_host) {
+    start_streams(std::move(deferred.mapped())).detach();
+  }
   const TimePoint reply_time = clock_.now() + kMaxReplyDelay;
   while (planned_job_ids_.contains(job_id) || must_job_wait(job_id)) {
     if (clock_.now() >= reply_time) {

@@ -60,7 +60,8 @@ class PageStreamer : public AsyncScope {
   };
 
   void plan_batches(Plan& plan, PageRun slice);
-  Future<> start_streams(wire::StreamTaskPagesT message);
+  void handle_stream_message(const wire::StreamTaskPagesT& message);
+  Future<> start_streams(Plan plan);
   void send_batches();
   void queue_batch(Batch batch);
   void handle_batch_failure(Batch batch);
@@ -68,7 +69,7 @@ class PageStreamer : public AsyncScope {
   Future<> delegate_batches(std::vector<Batch> batches);
   void record_batch_end(const Batch& batch);
   bool must_job_wait(uint64_t job_id) const;
-  Future<> wait_for_pages(uint64_t job_id);
+  Future<> wait_for_pages(uint64_t job_id, bool is_old_host);
 
   Future<> fetch_pages(wire::FetchPagesRequestT request);
   Future<> fetch_run(uint64_t job_id, PageRun run, Access access, bool is_job_waiting);
@@ -81,6 +82,7 @@ class PageStreamer : public AsyncScope {
   const WorkingSets& working_sets_;
   Writeback& writeback_;
   Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
+  std::map<uint64_t, Plan> deferred_plan_by_job_;
   std::deque<Batch> queued_batches_;
   std::vector<Batch> withheld_batches_;
   /// Ends the wait of `withheld_batches_` for a flush that has failed or hangs.

@@ -52,7 +52,7 @@ bool is_used_by_jobs(const ClusterRecord& record, NodeId node) {
 bool has_job_progress(const ClusterRecord& record, NodeId node) {
   return std::ranges::any_of(record.job_locations, [&](const auto& location) {
     return location->home == node ? !location->hosts.empty() || is_after_base_cut(record, location->change_epoch)
-                                  : contains_node(location->hosts, node);
+                                  : contains_node(location->hosts, node) && !contains_node(location->idle_hosts, node);
   });
 }
 
@@ -79,6 +79,7 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
   location.version = record.version + 1;
   location.home = request.home;
   location.hosts = request.hosts;
+  location.idle_hosts = request.idle_hosts;
   location.job_id = request.job_id;
   location.task_count = request.task_count;
   if (request.is_changed || previous.hosts != request.hosts) {
@@ -98,6 +99,17 @@ void reset_job_locations(ClusterRecord& record) {
       location.home = homes.get_job_home(job->name);
       location.job_id = job->id;
       location.task_count = job->task_count;
+    }
+  }
+}
+
+void remove_lost_hosts(ClusterRecord& record, const std::vector<NodeId>& lost_nodes) {
+  for (const auto& location : record.job_locations) {
+    if (std::vector<NodeId> hosts = subtract_nodes(location->hosts, lost_nodes); hosts != location->hosts) {
+      location->version = record.version + 1;
+      location->hosts = std::move(hosts);
+      location->idle_hosts = subtract_nodes(location->idle_hosts, lost_nodes);
+      location->change_epoch = record.epoch;
     }
   }
 }

@@ -11,7 +11,8 @@ const wire::JobLocationT* find_job_location(const ClusterRecord& record, std::st
 std::vector<NodeId> list_job_homes(const ClusterRecord& record);
 /// Whether `node` is a host or the home of any job.
 bool is_used_by_jobs(const ClusterRecord& record, NodeId node);
-/// Whether `node` is a host of a job, or the home of one that differs from the base cut. It then cannot be dropped.
+/// Whether `node` is a host that is not idle, or the home of a job that differs from the base cut. It then cannot be
+/// dropped.
 bool has_job_progress(const ClusterRecord& record, NodeId node);
 
 /// Does nothing unless the job's location has `request.expected_version`. Fails with kConflict if the request gives the
@@ -20,6 +21,8 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
 
 /// For a restore: gives each job of the base cut one of `record.homes`.
 void reset_job_locations(ClusterRecord& record);
+/// Removes `lost_nodes`, none of which has job progress, from the hosts of every job.
+void remove_lost_hosts(ClusterRecord& record, const std::vector<NodeId>& lost_nodes);
 /// Gives each job whose home is one of `lost_nodes`, none of which has job progress, one of `homes`. The job is
 /// *orphaned* until its new home has loaded it from the base cut. It is idempotent.
 void orphan_jobs(ClusterRecord& record, const std::vector<NodeId>& lost_nodes, std::vector<NodeId> homes);

@@ -6,6 +6,7 @@
 #include "base/async_background.h"
 #include "base/probe.h"
 #include "coherence/extents.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 
 namespace floe {
@@ -103,8 +104,8 @@ Result<NodeId> PageReturner::choose_receiver() const {
   std::map<std::pair<bool, bool>, std::vector<NodeId>> nodes_by_cost;
   for (const NodeId node : list_active_nodes(record)) {
     if (!find_member(record, node)->is_battery) {
-      nodes_by_cost[{!has_changed_since_base_cut(record, node), contains_node(record.controllers, node)}].push_back(
-          node);
+      const bool is_needed = has_changed_since_base_cut(record, node) || has_job_progress(record, node);
+      nodes_by_cost[{!is_needed, contains_node(record.controllers, node)}].push_back(node);
     }
   }
   if (nodes_by_cost.empty()) {

@@ -394,16 +394,26 @@ Future<> Participant::record_job_location(wire::RecordJobLocationRequestT reques
   }
 }
 
-// A battery node is a home only while it runs a task, and a leaving node only while no other node is better.
+// A battery node is a home only if no mains node is active, since a cut can do without a silent one that is no home. A
+// leaving mains node stays the home until its tasks have moved. A home cannot be dropped while its job runs, so a job
+// whose hosts are all on batteries prefers a node that already cannot.
 std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>& hosts) const {
+  const ClusterRecord& record = replica_.get_record();
   const auto select_hosts = [&](const std::vector<NodeId>& nodes) {
     std::vector<NodeId> selection;
     std::ranges::set_intersection(hosts, nodes, std::back_inserter(selection));
     return selection;
   };
   const std::vector<NodeId> mains_nodes = get_default_task_hosts();
-  for (std::vector<NodeId> nodes :
-       {select_hosts(mains_nodes), select_hosts(get_task_hosts()), select_hosts({options_.id}), mains_nodes}) {
+  const std::vector<NodeId> mains_hosts = select_hosts(mains_nodes);
+  std::vector<NodeId> needed_nodes;
+  if (!hosts.empty() && mains_hosts.empty()) {
+    std::ranges::copy_if(mains_nodes, std::back_inserter(needed_nodes), [&](NodeId node) {
+      return has_changed_since_base_cut(record, node) || has_job_progress(record, node);
+    });
+  }
+  const std::vector<NodeId> own_host = options_.is_battery ? std::vector<NodeId>() : select_hosts({options_.id});
+  for (std::vector<NodeId> nodes : {mains_hosts, own_host, needed_nodes, mains_nodes}) {
     if (is_suspend_imminent_) {
       std::erase(nodes, options_.id);
     }

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "jobs/job_record.h"
-#include "jobs/retry.h"
 
 namespace floe {
 namespace {
@@ -180,7 +179,7 @@ Future<> Job::run_cut_callbacks(bool must_start) {
   const wire::RunCutCallbacksRequestT request{.job_id = record_.id, .must_start = must_start};
   std::vector<Future<>> replies;
   for (const NodeId host : get_hosts()) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
+    replies.push_back(call_host(host, request));
   }
   std::ignore = co_await wait_for_all(std::move(replies)).as_result();
   runtime_.are_callbacks_running = is_awaiting_callbacks_ = false;
@@ -222,7 +221,7 @@ void Job::advance_stopped_job() {
     runtime_.next_state = JobState::kPaused;
     advance_job();
   } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home()
-                            : runtime_.is_rebalance_requested && can_end_processes()) {
+                            : (runtime_.is_rebalance_requested && can_end_processes()) || has_unhosted_task()) {
     place_job().detach();
   } else if (home_.is_holding_job(record_.request->name) && must_close_files()) {
     if (!is_listing_files_) {
@@ -243,7 +242,8 @@ void Job::advance_stopped_job() {
         measure_saved_files().detach();
       }
     } else if (runtime_.streaming_nodes.empty() && runtime_.fetching_nodes.empty()) {
-      release_stopped_job();
+      std::ranges::includes(runtime_.active_hosts, list_working_hosts()) ? release_stopped_job()
+                                                                         : activate_hosts().detach();
     } else if (!is_awaiting_pages_) {
       wait_for_moved_pages().detach();
     }
@@ -279,8 +279,10 @@ Future<> Job::finish_job() {
 
 void Job::enter_next_state() {
   record_.state = runtime_.next_state;
-  runtime_ = {
-      .round = runtime_.round, .yield_sequence = runtime_.yield_sequence, .limit_sequence = runtime_.limit_sequence};
+  const wire::JobRuntimeT previous = std::exchange(runtime_, {});
+  runtime_.round = previous.round;
+  runtime_.yield_sequence = previous.yield_sequence;
+  runtime_.limit_sequence = previous.limit_sequence;
   if (record_.state != JobState::kPaused) {
     output_.flush_all_tasks();
   }
@@ -336,7 +338,10 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
   }
   found->second = report.sequence;
   for (const auto& event : report.events) {
-    if (event->task_index < record_.tasks.size()) {
+    if (event->kind == wire::TaskEventKind::kHostFinished) {
+      std::erase(runtime_.active_hosts, host);
+      schedule_finished_host_check();
+    } else if (event->task_index < record_.tasks.size()) {
       handle_event(*event);
     }
   }
@@ -390,6 +395,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
         task = {event.step_index, task.node(), TaskProgress::kExiting};
         record_done_task(event.task_index);
         has_unawaited_exit_ = true;
+        schedule_finished_host_check();
         if (!runtime_.has_neighbors) {
           advance_step_index(event.step_index);
         } else if (std::ranges::all_of(record_.tasks, is_task_done)) {
@@ -399,7 +405,6 @@ void Job::handle_event(const wire::TaskEventT& event) {
       if (event.kind == wire::TaskEventKind::kExited) {
         set_task_progress(task, TaskProgress::kExited);
         output_.flush_task(event.task_index);
-        schedule_finished_host_check();
         if (!is_ending() && std::ranges::all_of(record_.tasks, [](const wire::TaskRecord& other) {
               return other.progress() == TaskProgress::kExited;
             })) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/async_mutex.h"
+#include "base/async_select.h"
 #include "env/task_file_log.h"
 #include "jobs/append_file_record.h"
 #include "jobs/arrival_set.h"
@@ -13,6 +14,7 @@
 #include "jobs/job_placer.h"
 #include "jobs/output_log.h"
 #include "jobs/progress_table.h"
+#include "jobs/retry.h"
 #include "jobs/step_timer.h"
 #include "jobs/step_window.h"
 #include "jobs/yield_schedule.h"
@@ -72,6 +74,10 @@ class Job : public AsyncScope {
   Future<wire::ListTasksReplyT> list_tasks() { return placer_.list_tasks(get_hosts()); }
   /// The nodes that may have a process of the job, in ascending order.
   std::vector<NodeId> get_hosts() const;
+  /// The hosts with a task that has not exited.
+  std::vector<NodeId> list_working_hosts() const;
+  /// Gives up the idle hosts that a drop has removed from the job's location.
+  void remove_lost_hosts();
   /// Whether the job has a host that is not among the ascending `nodes`.
   bool has_host_outside(const std::vector<NodeId>& nodes) const;
 
@@ -132,6 +138,8 @@ class Job : public AsyncScope {
   void update_home_candidates();
   /// Returns kNone if this node is among the job's best homes.
   NodeId choose_next_home();
+  /// Whether a hand-over is due, and has not failed repeatedly.
+  bool is_hand_over_expected() const;
   /// Each failure selects another of the best homes.
   void set_failed_hand_over_count(uint32_t count);
   bool can_export() const { return !is_assigning() && draining_hosts_.empty(); }
@@ -178,16 +186,42 @@ class Job : public AsyncScope {
   std::vector<NodeId> list_needed_hosts() const;
   /// Fails with kConflict if a host is not active, or another node is the job's home.
   Future<> try_record_location();
-  /// The hosts with a task that has not exited.
-  std::vector<NodeId> list_working_hosts() const;
+  /// The hosts with a task whose progress is `max_progress` or an earlier one.
+  std::vector<NodeId> list_task_hosts(wire::TaskProgress max_progress) const;
   /// Empty if this node is among the job's best homes.
   std::vector<NodeId> list_home_candidates() const;
   /// Whether a job without hosts defers its start and its recording, so that it never depends on this node.
   bool is_awaiting_new_home() const;
+
+  // job_hosts.cc: idle, lost and finished hosts.
+  bool is_host(NodeId node) const { return hosts_.contains(node) || std::ranges::count(draining_hosts_, node) > 0; }
+  /// As `call_until_served`, but completes with an empty Reply once `host` has been lost.
+  template <typename Reply = Ok, typename Request>
+  Future<Reply> call_host(NodeId host, Request request) {
+    while (is_host(host)) {
+      Future<Reply> call = supervise_future(*this, messenger_.call<Reply>(host, request, kForever),
+                                            std::bind_front(&Job::poll_host_loss, this, host));
+      Result<Reply> result = co_await call.as_result();
+      if (!result.has_error(ErrorCode::kUnavailable)) {
+        co_return result;
+      }
+      co_await sleep_for(clock_, kJobRetryDelay);
+    }
+    co_return Reply();
+  }
+  /// Fails with kUnavailable if `host` has been lost, and otherwise completes after a delay.
+  Future<> poll_host_loss(NodeId host);
+  /// Whether a task that is not done is placed on a lost host.
+  bool has_unhosted_task() const;
+  /// Succeeds once the job's location names the ascending `hosts`, and those that are not active have answered. They
+  /// remain `planned_hosts_`. With `must_activate`, they are recorded as active, and the caller makes them so or not.
+  Future<> record_hosts(std::vector<NodeId> hosts, bool must_activate);
+  void add_active_hosts(const std::vector<NodeId>& hosts);
+  /// Makes the working hosts active, for the next release.
+  Future<> activate_hosts();
   void schedule_finished_host_check();
-  /// Gives up the hosts whose tasks have all exited, also in mid-step, so that they can be dropped.
+  /// Gives up the idle hosts whose tasks have all exited, also in mid-step.
   Future<> release_finished_hosts();
-  Future<> drain_hosts(std::vector<NodeId> hosts);
   /// Removes the ascending `hosts` from the present round, and from all later ones.
   void bypass_finished_hosts(const std::vector<NodeId>& hosts);
 
@@ -198,6 +232,8 @@ class Job : public AsyncScope {
   // job_barrier.cc: rounds.
   void start_round();
   void release_round(bool is_collective, std::span<const wire::NeighborEdge> neighbor_edges = {});
+  /// Sends the last release directly to `host`, which ignores it if its relay has forwarded it.
+  void repeat_relayed_release(NodeId host);
   void release_stopped_job();
   /// Returns whether it failed the job.
   bool fail_if_mismatched(const ArrivalSet& arrivals);
@@ -221,8 +257,6 @@ class Job : public AsyncScope {
   std::vector<NodeId> list_planned_hosts() const;
   /// Returns whether the cluster record names every node of the planned placement.
   Future<bool> record_planned_hosts();
-  /// Fails unless those of `hosts` that are not yet hosts answer.
-  Future<> probe_new_hosts(const std::vector<NodeId>& hosts);
   Future<> place_job();
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   /// The processes of `closing_tasks` end, and are replaced before the next release.
@@ -318,7 +352,7 @@ class Job : public AsyncScope {
   wire::JobRuntimeT runtime_;
   /// The sequence of the last TaskReport from each host.
   absl::btree_map<NodeId, uint64_t> hosts_;
-  /// Whether `place_job` waits for the survey that precedes an assignment.
+  /// Whether `place_job` waits for the survey that precedes an assignment, or `activate_hosts` runs.
   bool is_placing_ = false;
   bool is_assigning_ = false;
   uint64_t assignment_count_ = 0;
@@ -335,6 +369,8 @@ class Job : public AsyncScope {
   uint32_t pending_recording_count_ = 0;
   /// The hosts of the placement that is being recorded or assigned.
   std::vector<NodeId> planned_hosts_;
+  /// Whether `planned_hosts_` are being recorded as active.
+  bool is_activating_ = false;
   /// The hosts that `release_finished_hosts` is giving up.
   std::vector<NodeId> draining_hosts_;
   /// Held by an assignment and by `release_finished_hosts`.

@@ -16,7 +16,6 @@ namespace {
 
 /// The placements that one move tries before the job pauses.
 constexpr uint32_t kMaxPlacementCount = 3;
-constexpr Duration kHostProbeTimeout = 2s;
 /// Longer than the hold of an ordinary checkpoint, so that frequent checkpoints cannot postpone a launch for ever.
 constexpr Duration kLaunchCheckLifetime = 5s;
 /// How long a cut, a pause or another move waits for the new processes of a move.
@@ -66,6 +65,7 @@ std::vector<NodeId> Job::get_hosts() const { return list_keys(hosts_); }
 
 void Job::set_hosts(const std::vector<NodeId>& hosts) {
   absl::erase_if(hosts_, [&](const auto& entry) { return !std::ranges::binary_search(hosts, entry.first); });
+  std::erase_if(runtime_.active_hosts, [this](NodeId host) { return !hosts_.contains(host); });
   runtime_.finished_hosts.clear();
   build_barrier_tree();
 }
@@ -122,25 +122,17 @@ std::vector<NodeId> Job::list_planned_hosts() const {
   return {hosts.begin(), hosts.end()};
 }
 
-Future<> Job::probe_new_hosts(const std::vector<NodeId>& hosts) {
-  std::vector<NodeId> new_hosts;
-  std::ranges::set_difference(hosts, get_hosts(), std::back_inserter(new_hosts));
-  return ping_hosts(*this, messenger_, std::move(new_hosts), kHostProbeTimeout);
-}
-
-// A recorded host cannot be dropped. So a silent node is not recorded, and one that has fallen silent meanwhile is
-// removed again. The job waits until it answers or has been dropped, unless it can use other nodes.
+// The job waits until a silent node answers or has been dropped, unless it can use other nodes.
 Future<bool> Job::record_planned_hosts() {
   const std::vector<NodeId> hosts = list_planned_hosts();
-  Result<> result = co_await probe_new_hosts(hosts).as_result();
-  if (result) {
-    planned_hosts_ = hosts;
-    result = co_await try_record_location().as_result();
-  }
-  if (result) {
-    result = co_await probe_new_hosts(hosts).as_result();
-  }
+  // A dropped node that went on restoring files would remove the records of later steps.
+  const bool must_activate = record_.must_roll_back_files ||
+                             std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::must_truncate);
+  const Result<> result = co_await record_hosts(hosts, must_activate).as_result();
   if (result && !is_ending() && std::ranges::includes(hosts, list_planned_hosts())) {
+    if (must_activate) {
+      add_active_hosts(hosts);
+    }
     co_return true;
   }
   planned_hosts_.clear();
@@ -185,6 +177,8 @@ Future<> Job::place_job() {
     placer_.release_lock();
     if (hosts_.empty()) {
       fail_job(tasks.error().message);
+    } else if (has_unhosted_task()) {
+      retry_placement(tasks.error().message);
     }
   }
   placer_.end_placement();
@@ -209,6 +203,8 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   for (const NodeId host : new_hosts) {
     hosts_.try_emplace(host, 0);
   }
+  remove_lost_hosts();
+  const wire::JobLocationT* location = cluster_.find_job_location(record_.request->name);
   const bool must_kill = runtime_.next_state == wire::JobState::kFailed;
   const FileVersion file_version = get_write_version();
   std::vector<Future<>> replies;
@@ -221,12 +217,13 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
       assignment.exchange_hosts = new_hosts;
     }
     assignment.must_kill = must_kill;
+    assignment.location_version = location != nullptr ? location->version : 0;
     assignment.file_version = file_version;
     assignment.continued_files = record_.continued_files;
     std::ranges::copy_if(closing_tasks, std::back_inserter(assignment.closing_tasks), [&](uint32_t index) {
       return index < record_.tasks.size() && record_.tasks[index].node() == host;
     });
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, std::move(assignment)));
+    replies.push_back(call_host(host, std::move(assignment)));
   }
   placer_.release_lock();
   if (runtime_.needs_launch && !new_hosts.empty() && closing_tasks.empty()) {
@@ -274,7 +271,7 @@ Future<> Job::start_moved_tasks() {
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    replies.push_back(with_timeout(clock_, call_until_served(*this, messenger_, clock_, host, request), timeout));
+    replies.push_back(with_timeout(clock_, call_host(host, request), timeout));
   }
   std::string failure_reason;
   bool has_timed_out = false;
@@ -313,7 +310,8 @@ Future<> Job::start_moved_tasks() {
 
 Future<> Job::wait_for_moved_pages() {
   is_awaiting_pages_ = true;
-  const wire::WaitForTaskPagesRequestT request{.job_id = record_.id};
+  const wire::WaitForTaskPagesRequestT request{.job_id = record_.id,
+                                               .is_for_old_host = !runtime_.streaming_nodes.empty()};
   // An old host answers only once the new hosts have taken over the rest of its stream.
   std::vector<NodeId>& awaited_nodes =
       runtime_.streaming_nodes.empty() ? runtime_.fetching_nodes : runtime_.streaming_nodes;

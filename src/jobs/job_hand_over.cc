@@ -49,7 +49,7 @@ Future<> JobHome::move_job(std::string name) {
 Future<> JobHome::hand_over_job(std::string name, NodeId next_home) {
   // The job keeps running until every node that the hand-over needs has answered, and most of its output has been sent.
   const uint64_t job_id = find_job(name)->get_record().id;
-  std::vector<NodeId> nodes = find_job(name)->get_hosts();
+  std::vector<NodeId> nodes = find_job(name)->list_working_hosts();
   nodes.push_back(next_home);
   co_await ping_hosts(*this, messenger_, std::move(nodes), kHandOverTimeout);
   const auto find_output = [this, job_id]() -> const OutputLog* {
@@ -73,12 +73,13 @@ Future<> JobHome::hand_over_job(std::string name, NodeId next_home) {
   const Duration timeout =
       kHandOverTimeout +
       kHandOverTimeoutPerByte * static_cast<int64_t>(job->get_output().get_end_offset() - output_offset);
+  const std::vector<NodeId> hosts = job->list_working_hosts();
   OutputLog output = job->take_output();
   jobs_.erase(name);
   jobs_in_transit_.insert(name);
   state_.changed.notify_all();
 
-  Future<> delivery = fail_on_signal(send_job(request, timeout), stop_requested_.wait(),
+  Future<> delivery = fail_on_signal(send_job(request, hosts, timeout), stop_requested_.wait(),
                                      make_error(ErrorCode::kConflict, "the stop point of a cut has begun"));
   const Result<> result = co_await delivery.as_result();
   co_await resolve_hand_over(*request.location, static_cast<bool>(result));
@@ -93,8 +94,8 @@ Future<> JobHome::hand_over_job(std::string name, NodeId next_home) {
 }
 
 // The hosts must have this home's last messages, since it may be dropped as soon as the new home has committed.
-Future<> JobHome::send_job(wire::HandOverJobRequestT request, Duration timeout) {
-  co_await ping_hosts(*this, messenger_, request.location->hosts, kHandOverTimeout);
+Future<> JobHome::send_job(wire::HandOverJobRequestT request, std::vector<NodeId> hosts, Duration timeout) {
+  co_await ping_hosts(*this, messenger_, std::move(hosts), kHandOverTimeout);
   co_return co_await messenger_.call(request.location->home, request, timeout, Lane::kBulk);
 }
 
@@ -112,6 +113,7 @@ void JobHome::resume_job(wire::AdoptJobRequestT request, bool is_changed) {
   job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(*request.record),
                               std::move(*request.runtime));
   job->redirect_hosts();
+  job->remove_lost_hosts();
   job->update_home_candidates();
   if (is_changed) {
     job->record_location().detach();
@@ -156,6 +158,17 @@ Future<> JobHome::remove_job(std::string name) {
   }
   jobs_in_transit_.erase(name);
   state_.changed.notify_all();
+  co_return Ok{};
+}
+
+Future<> JobHome::wait_for_departure(uint64_t job_id) {
+  const TimePoint deadline = clock_.now() + kHandOverTimeout;
+  const Job* job = find_job_by_id(job_id);
+  const std::string name = job != nullptr ? job->get_record().request->name : "";
+  while (clock_.now() < deadline && (job != nullptr ? job->is_hand_over_expected() : jobs_in_transit_.contains(name))) {
+    co_await wait_for_change(deadline);
+    job = find_job_by_id(job_id);
+  }
   co_return Ok{};
 }
 

@@ -183,6 +183,7 @@ void JobHome::handle_cluster_change() {
     if (!state_.is_locked && !job->get_creation_time() && !is_recorded_home(name)) {
       job->record_location().detach();
     }
+    job->remove_lost_hosts();
     job->update_home_candidates();
   }
   advance_jobs();

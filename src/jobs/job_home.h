@@ -44,6 +44,9 @@ class JobHome : public AsyncScope {
   void request_rebalance();
   std::vector<wire::JobSummaryT> list_jobs() const;
 
+  /// Completes once the job has no better home than this node or has moved there, or after a timeout.
+  Future<> wait_for_departure(uint64_t job_id);
+
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
 
  private:
@@ -69,7 +72,7 @@ class JobHome : public AsyncScope {
   Future<> move_job(std::string name);
   /// May succeed without moving the job, if its best homes have changed meanwhile.
   Future<> hand_over_job(std::string name, NodeId next_home);
-  Future<> send_job(wire::HandOverJobRequestT request, Duration timeout);
+  Future<> send_job(wire::HandOverJobRequestT request, std::vector<NodeId> hosts, Duration timeout);
   /// Completes once this node's record shows who has the job, and `location` can no longer change that.
   Future<> resolve_hand_over(wire::RecordJobLocationRequestT location, bool is_acknowledged);
   Future<> take_over_job(NodeId previous_home, wire::HandOverJobRequestT request);

@@ -155,7 +155,10 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   }
   wire::JobRecordT record = create_record(request.id, get_next_creation_index(), std::move(*request.request));
   record.superseded_request_ids = std::move(inherited_ids);
-  Job& job = add_job(std::move(record), {.needs_checkpoint = true, .age_seconds = 0});
+  wire::JobRuntimeT runtime;
+  runtime.needs_checkpoint = true;
+  runtime.age_seconds = 0;
+  Job& job = add_job(std::move(record), std::move(runtime));
   co_return co_await confirm_job(job);
 }
 

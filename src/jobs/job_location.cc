@@ -1,8 +1,7 @@
-// How a job keeps its entry in the cluster record current, chooses its home, and releases the hosts of finished tasks.
+// How a job keeps its entry in the cluster record current, and chooses its home.
 #include <algorithm>
 
 #include "base/hash.h"
-#include "base/probe.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
 #include "jobs/retry.h"
@@ -10,8 +9,6 @@
 namespace floe {
 namespace {
 
-/// The tasks that exit within this time cause one change of the job's location, and none if the job ends.
-constexpr Duration kExitCoalescingDelay = 100ms;
 /// After this many failed hand-overs, a job without hosts starts at its present home, and that home releases
 /// finished hosts.
 constexpr uint32_t kMaxAwaitedHandOverCount = 2;
@@ -29,13 +26,20 @@ std::vector<NodeId> Job::list_needed_hosts() const {
 
 wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) const {
   const wire::JobLocationT* location = cluster_.find_job_location(record_.request->name);
+  const std::vector<NodeId> hosts = list_needed_hosts();
+  std::vector<NodeId> idle_hosts;
+  std::ranges::set_difference(hosts, runtime_.active_hosts, std::back_inserter(idle_hosts));
+  std::erase_if(idle_hosts, [&](NodeId host) {
+    return host == home || (is_activating_ && std::ranges::binary_search(planned_hosts_, host));
+  });
   return {.name = record_.request->name,
           .expected_version = location != nullptr ? location->version : 0,
           .home = home,
-          .hosts = list_needed_hosts(),
+          .hosts = hosts,
           .is_changed = pending_recording_count_ > 0,
           .job_id = record_.id,
-          .task_count = record_.request->task_count};
+          .task_count = record_.request->task_count,
+          .idle_hosts = idle_hosts};
 }
 
 Future<> Job::try_record_location() {
@@ -44,12 +48,14 @@ Future<> Job::try_record_location() {
   const NodeId self = messenger_.get_self();
   const Epoch epoch = cluster_.get_epoch();
   while (true) {
+    remove_lost_hosts();
     const wire::JobLocationT* location = cluster_.find_job_location(name);
     if (location != nullptr && location->home != self) {
       co_return make_error(ErrorCode::kConflict, "node {} is the home of job '{}'", location->home, name);
     }
     const wire::RecordJobLocationRequestT request = make_location_request(self);
     if (location != nullptr && location->job_id == record_.id && location->hosts == request.hosts &&
+        location->idle_hosts == request.idle_hosts &&
         (!request.hosts.empty() || !request.is_changed || location->change_epoch >= epoch)) {
       co_return Ok{};
     }
@@ -79,20 +85,29 @@ bool Job::is_awaiting_new_home() const {
          failed_hand_over_count_ < kMaxAwaitedHandOverCount;
 }
 
-std::vector<NodeId> Job::list_working_hosts() const {
+std::vector<NodeId> Job::list_task_hosts(wire::TaskProgress max_progress) const {
   absl::btree_set<NodeId> hosts;
   for (const wire::TaskRecord& task : record_.tasks) {
-    if (task.progress() != wire::TaskProgress::kExited && hosts_.contains(task.node())) {
+    if (task.progress() <= max_progress && hosts_.contains(task.node())) {
       hosts.insert(task.node());
     }
   }
   return {hosts.begin(), hosts.end()};
 }
 
-// The loss of a host ends the job anyway, so a home that is a host adds no node to those that the job needs.
+// The loss of an active host ends the job anyway, so a home that is one adds no node to those that the job needs.
 std::vector<NodeId> Job::list_home_candidates() const {
   const NodeId self = messenger_.get_self();
-  std::vector<NodeId> hosts = hosts_.empty() && !home_.is_locked ? list_planned_hosts() : list_working_hosts();
+  std::vector<NodeId> hosts =
+      hosts_.empty() && !home_.is_locked ? list_planned_hosts() : list_task_hosts(wire::TaskProgress::kFinishedStep);
+  const auto is_other_idle_host = [&](NodeId host) {
+    return host != self && !std::ranges::binary_search(runtime_.active_hosts, host);
+  };
+  // Only a leaving home moves to an idle host, and only if there is no other.
+  if (!hosts_.empty() && (!std::ranges::all_of(hosts, is_other_idle_host) ||
+                          std::ranges::binary_search(cluster_.get_task_hosts(), self))) {
+    std::erase_if(hosts, is_other_idle_host);
+  }
   if (is_ending() || (hosts.empty() && !hosts_.empty())) {
     hosts = {self};
   }
@@ -118,6 +133,10 @@ NodeId Job::choose_next_home() {
                           home_candidates_.size()];
 }
 
+bool Job::is_hand_over_expected() const {
+  return failed_hand_over_count_ < kMaxAwaitedHandOverCount && !list_home_candidates().empty();
+}
+
 void Job::set_failed_hand_over_count(uint32_t count) {
   failed_hand_over_count_ = count;
   home_.changed.notify_all();
@@ -129,91 +148,6 @@ void Job::redirect_hosts() {
   for (const auto& [host, last_report_sequence] : hosts_) {
     messenger_.send(host, message);
   }
-}
-
-void Job::schedule_finished_host_check() {
-  if (!finished_host_timer_.is_pending() && !hosts_.empty()) {
-    finished_host_timer_.start(kExitCoalescingDelay, [this] {
-      update_home_candidates();
-      // The next home releases them. A commit by this one would defeat the hand-over's compare-and-swap.
-      if (!home_candidates_.empty() && failed_hand_over_count_ < kMaxAwaitedHandOverCount) {
-        return schedule_finished_host_check();
-      }
-      release_finished_hosts().detach();
-    });
-  }
-}
-
-Future<> Job::drain_hosts(std::vector<NodeId> hosts) {
-  const wire::DrainTaskGroupRequestT request{.job_id = record_.id};
-  std::vector<Future<>> replies;
-  replies.reserve(hosts.size());
-  for (const NodeId host : hosts) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, request));
-  }
-  co_await wait_for_all(std::move(replies));
-  co_return Ok{};
-}
-
-Future<> Job::release_finished_hosts() {
-  const AsyncMutex::Lock lock = co_await host_mutex_.lock();
-  const std::vector<NodeId> working_hosts = list_working_hosts();
-  std::vector<NodeId> hosts;
-  std::ranges::set_difference(get_hosts(), working_hosts, std::back_inserter(hosts));
-  if (hosts.empty() || working_hosts.empty() || is_ending() || is_assigning()) {
-    co_return Ok{};
-  }
-  draining_hosts_ = hosts;
-  // The other hosts must have the last contributions and positions of these before they stop waiting for them.
-  co_await drain_hosts(hosts).as_result();
-  bypass_finished_hosts(hosts);
-  // A relay must pass on the releases that it has received meanwhile.
-  co_await drain_hosts(hosts).as_result();
-  wire::AssignTasksRequestT removal;
-  removal.job_id = record_.id;
-  std::vector<Future<>> replies;
-  replies.reserve(hosts.size());
-  for (const NodeId host : hosts) {
-    replies.push_back(call_until_served(*this, messenger_, clock_, host, removal));
-  }
-  co_await wait_for_all(std::move(replies)).as_result();
-  draining_hosts_.clear();
-  count_probe<"jobs.finished_host_released">();
-  record_location().detach();
-  home_.changed.notify_all();
-  co_return Ok{};
-}
-
-void Job::bypass_finished_hosts(const std::vector<NodeId>& hosts) {
-  const bool was_awaiting_children = !awaited_children_.empty();
-  absl::btree_map<NodeId, wire::FinishedHost> finished_hosts;
-  for (uint32_t index = 0; index < record_.tasks.size(); ++index) {
-    const wire::TaskRecord& task = record_.tasks[index];
-    if (std::ranges::binary_search(hosts, task.node()) &&
-        task.last_step_index() >= finished_hosts[task.node()].last_step_index()) {
-      finished_hosts[task.node()] = {task.last_step_index(), index, task.node()};
-    }
-  }
-  for (const NodeId host : hosts) {
-    const wire::FinishedHost& finished = finished_hosts[host];
-    runtime_.finished_hosts.emplace_back(finished.last_step_index(), finished.task_index(), host);
-    hosts_.erase(host);
-    progress_.remove_host(host);
-  }
-  // The children of a relay take its position. Its arrival includes theirs.
-  for (const NodeId host : hosts) {
-    if (awaited_children_.erase(host) > 0) {
-      for (auto child = hosts_.upper_bound(host); child != hosts_.upper_bound(last_host_by_child_.at(host)); ++child) {
-        awaited_children_.insert(child->first);
-      }
-    }
-  }
-  build_barrier_tree();
-  redirect_hosts();
-  if (was_awaiting_children && awaited_children_.empty() && !runtime_.is_stopped && !is_ending()) {
-    complete_round();
-  }
-  advance_job();
 }
 
 }  // namespace floe

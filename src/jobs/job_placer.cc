@@ -234,9 +234,16 @@ std::vector<NodeId> JobPlacer::stream_pages(const std::vector<wire::TaskRecord>&
       move_start_time_ = clock_.now();
     }
   }
+  const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
+  const auto is_to_idle_host = [this](const wire::TaskMove& move) {
+    return !std::ranges::binary_search(runtime_.active_hosts, move.destination());
+  };
   std::vector<NodeId> sources;
   for (const auto& [source, moves] : moves_by_source) {
-    messenger_.send(source, wire::StreamTaskPagesT{.job_id = record_.id, .moves = moves});
+    // A leaving node has a deadline.
+    const bool is_deferred =
+        std::ranges::binary_search(task_hosts, source) && std::ranges::any_of(moves, is_to_idle_host);
+    messenger_.send(source, wire::StreamTaskPagesT{.job_id = record_.id, .moves = moves, .is_deferred = is_deferred});
     sources.push_back(source);
   }
   return sources;

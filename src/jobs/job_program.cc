@@ -27,8 +27,10 @@ Future<wire::InspectFilesReplyT> Job::inspect_files(NodeId node) {
   std::ranges::copy(record_.request->dependency_files, std::back_inserter(request.paths));
   request.used_paths = list_used_paths(record_, node);
   request.loaded_paths = list_loaded_paths(record_);
-  Result<wire::InspectFilesReplyT> reply =
-      co_await call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request).as_result();
+  Future<wire::InspectFilesReplyT> call =
+      is_host(node) ? call_host<wire::InspectFilesReplyT>(node, request)
+                    : call_until_served<wire::InspectFilesReplyT>(*this, messenger_, clock_, node, request);
+  Result<wire::InspectFilesReplyT> reply = co_await call.as_result();
   if (!reply || reply->digests.size() != request.paths.size()) {
     co_return make_error(ErrorCode::kNotFound, "waiting until node {} can reach program {} ({})", node,
                          record_.request->program, reply ? "the reply is malformed" : reply.error().message);
@@ -68,7 +70,7 @@ Future<> Job::check_program(std::vector<NodeId> hosts) {
   std::map<std::string, size_t> host_count_by_mount;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const Result<wire::InspectFilesReplyT> files = co_await replies[index].as_result();
-    if (is_ending()) {
+    if (is_ending() || has_unhosted_task()) {
       co_return Ok{};
     }
     if (!files && record_.must_accept_program && !record_.request->dependency_files.empty()) {

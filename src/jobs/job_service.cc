@@ -11,7 +11,8 @@ JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Ra
                        JobCluster& cluster, BarrierObserver& observer, Generation generation)
     : launcher_(launcher),
       home_(std::make_unique<JobHome>(router, cluster, generation)),
-      host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation)),
+      host_(std::make_unique<TaskHost>(router, clients, random, launcher, cluster, observer, generation,
+                                       std::bind_front(&JobHome::wait_for_departure, home_.get()))),
       placement_agent_(std::make_unique<PlacementAgent>(router, launcher, cluster, *host_, generation)),
       forwarder_(std::make_unique<JobForwarder>(router, clients, random, cluster, generation)),
       messenger_(router, generation) {

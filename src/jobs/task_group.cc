@@ -10,13 +10,20 @@
 #include "jobs/step_window.h"
 
 namespace floe {
+namespace {
+
+/// After this time the peers are listed again, since one may have finished and been dropped.
+constexpr Duration kDrainTimeout = 500ms;
+
+}  // namespace
 
 TaskGroup::TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher,
-                     BarrierObserver& observer, uint64_t job_id, NodeId home)
+                     JobCluster& cluster, BarrierObserver& observer, uint64_t job_id, NodeId home)
     : messenger_(messenger),
       clock_(clock),
       random_(random),
       launcher_(launcher),
+      cluster_(cluster),
       observer_(observer),
       job_id_(job_id),
       reports_(messenger, clock, job_id, home) {}
@@ -169,23 +176,38 @@ void TaskGroup::redirect_to_home(NodeId home, const std::vector<wire::FinishedHo
 }
 
 Future<> TaskGroup::drain_messages() {
-  // A relay forwards a release when it starts the round, and an arrival in an exchange follows the output.
-  while (delayed_release_ || (links_ && links_->is_sending())) {
-    co_await sleep_for(clock_, kJobRetryDelay);
-  }
-  co_await flush_output();
-  std::vector<NodeId> peers = children_;
+  std::vector<NodeId> peers = links_ ? links_->list_peers() : std::vector<NodeId>();
   if (exchange_) {
     std::ranges::copy(exchange_->list_peers(), std::back_inserter(peers));
   }
-  const std::vector<NodeId> neighbors = links_ ? links_->list_peers() : std::vector<NodeId>();
-  std::ranges::copy(neighbors, std::back_inserter(peers));
   std::erase_if(peers, [this](NodeId peer) { return finished_hosts_.contains(peer); });
-  co_await ping_hosts(*this, messenger_, peers, kForever);
+  std::vector<Future<>> pings;
+  pings.push_back(ping_hosts(*this, messenger_, peers, kDrainTimeout));
   for (const Lane lane : kPageLanes) {  // A signal may travel with predicted pages.
-    co_await ping_hosts(*this, messenger_, peers, kForever, lane);
+    pings.push_back(ping_hosts(*this, messenger_, links_ ? peers : std::vector<NodeId>(), kDrainTimeout, lane));
+  }
+  co_await wait_for_all(std::move(pings));
+  co_return Ok{};
+}
+
+Future<> TaskGroup::finish_assignment() {
+  const std::shared_ptr<const TaskSegment> segment = segment_;
+  co_await cluster_.protect_task_files();
+  while (segment == segment_) {
+    if (!links_ || !links_->is_sending()) {
+      const Result<> result = co_await drain_messages().as_result();
+      if (result && segment == segment_) {
+        reports_.push_event(0, wire::TaskEventKind::kHostFinished);
+        break;
+      }
+    }
+    co_await sleep_for(clock_, links_ && links_->is_sending() ? 0ms : kJobRetryDelay);
   }
   co_return Ok{};
+}
+
+bool TaskGroup::has_active_task() const {
+  return std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_active(); });
 }
 
 void TaskGroup::set_launch_allowed(bool is_allowed) {
@@ -233,10 +255,17 @@ void TaskGroup::launch_tasks() {
 }
 
 void TaskGroup::handle_task_exit(uint32_t task_index) {
-  if (retired_tasks_.erase(task_index) == 0) {
+  const bool was_assigned = retired_tasks_.erase(task_index) == 0;
+  if (was_assigned) {
     tasks_.erase(task_index);
   }
   handle_task_change();
+  const auto is_done = [this](uint32_t index) {
+    return segment_->load_position(index).state() == wire::TaskState::kDone;
+  };
+  if (was_assigned && get_task_count() == 0 && std::ranges::all_of(segment_->get_layout().local_tasks, is_done)) {
+    finish_assignment().detach();
+  }
 }
 
 void TaskGroup::handle_task_change() {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "jobs/collective_exchange.h"
+#include "jobs/job_cluster.h"
 #include "jobs/local_task.h"
 #include "jobs/progress_reporter.h"
 
@@ -22,8 +23,8 @@ namespace floe {
 /// synchronize in their TaskSegment, within the home's StepLimit. With a CollectiveExchange, collectives end no round.
 class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExchange::Host {
  public:
-  TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, BarrierObserver& observer,
-            uint64_t job_id, NodeId home);
+  TaskGroup(wire::Messenger& messenger, Clock& clock, Random& random, TaskLauncher& launcher, JobCluster& cluster,
+            BarrierObserver& observer, uint64_t job_id, NodeId home);
   ~TaskGroup() override;
 
   /// Completes once the processes of the tasks that `assignment` omits have exited, and the home has their output.
@@ -37,8 +38,7 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Future<> run_cut_callbacks(bool must_start);
   /// Serves a RedirectJob.
   void redirect_to_home(NodeId home, const std::vector<wire::FinishedHost>& finished_hosts);
-  /// Serves a DrainTaskGroupRequest.
-  Future<> drain_messages();
+  Future<> flush_output() override;
   /// Starts the round once the moves that `release` announces have arrived, or after a timeout.
   void handle_release(wire::BarrierReleaseT release);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
@@ -55,6 +55,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   void handle_task_change();
 
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
+  bool has_active_task() const;
+  bool is_at_home() const { return reports_.get_home() == messenger_.get_self(); }
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;
   /// 0 unless it is an MPI job.
@@ -95,12 +97,15 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   void launch_tasks();
   void admit_processes();
   void handle_task_exit(uint32_t task_index);
+  /// Completes once the other hosts have this node's messages so far. Fails if one does not answer.
+  Future<> drain_messages();
+  /// Reports kHostFinished, unless another assignment comes first.
+  Future<> finish_assignment();
 
   /// Increases with each round and each collective, and is the same on every host that waits in it.
   uint64_t get_barrier_number() const { return round_number_ + segment_->get_header().completed_count; }
   std::vector<NodeId> start_moves() override;
   Future<> wait_for_moves(std::span<const NodeId> move_targets) override;
-  Future<> flush_output() override;
   void complete_collective(ArrivalSet arrivals) override;
 
   void start_round(wire::BarrierReleaseT release);
@@ -120,6 +125,7 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Clock& clock_;
   Random& random_;
   TaskLauncher& launcher_;
+  JobCluster& cluster_;
   BarrierObserver& observer_;
   uint64_t job_id_;
   wire::RunJobRequestT request_;

@@ -10,6 +10,8 @@ namespace {
 
 /// A file system that takes longer counts as unreachable.
 constexpr Duration kInspectionTimeout = 20s;
+/// A job whose reader is slow takes no reports.
+constexpr Duration kEndReportTimeout = 1s;
 
 Future<wire::MeasureFilesReplyT> make_status_reply(Future<std::vector<AppendFileStatus>> measurement) {
   const std::vector<AppendFileStatus> files = co_await std::move(measurement);
@@ -62,14 +64,16 @@ void TaskHost::serve_task_request(auto handle) {
 }
 
 TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-                   JobCluster& cluster, BarrierObserver& observer, Generation generation)
+                   JobCluster& cluster, BarrierObserver& observer, Generation generation,
+                   DepartureWaiter wait_for_departure)
     : messenger_(router, generation),
       client_handlers_(clients, generation),
       clock_(router.get_clock()),
       random_(random),
       launcher_(launcher),
       cluster_(cluster),
-      observer_(observer) {
+      observer_(observer),
+      wait_for_departure_(std::move(wait_for_departure)) {
   messenger_.serve<wire::AssignTasksRequestT>(
       [this](NodeId home, auto assignment) { return assign_tasks(home, std::move(assignment)); });
   messenger_.serve<wire::StartTasksRequestT>([this](NodeId home, const auto& request) {
@@ -116,11 +120,6 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
     visit_group_for_home(home, message.job_id,
                          [&](TaskGroup& group) { group.redirect_to_home(home, message.finished_hosts); });
   });
-  messenger_.serve<wire::DrainTaskGroupRequestT>([this](NodeId /*home*/, const auto& request) {
-    Future<> reply = Ok{};
-    visit_group(request.job_id, [&](TaskGroup& group) { reply = group.drain_messages(); });
-    return reply;
-  });
   messenger_.serve<wire::PingHostRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
   messenger_.receive<wire::BarrierReleaseT>([this](NodeId sender, const auto& release) {
     visit_group_for_home(sender, release.job_id, [&](TaskGroup& group) { group.handle_release(release); });
@@ -152,8 +151,8 @@ void TaskHost::serve_task_requests() {
   });
   serve_task_request<wire::ReportConnectionRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.report_connection(); });
-  serve_task_request<wire::EndTaskRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
-    return task.handle_end_request(request.failure_cause);
+  serve_task_request<wire::EndTaskRequestT>([this](LocalTask& task, ClientId /*client*/, const auto& request) {
+    return end_task(task, request.failure_cause);
   });
   serve_task_request<wire::ReportRanksRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& request) { return task.handle_rank_report(request); });
@@ -166,16 +165,37 @@ void TaskHost::serve_task_requests() {
       });
 }
 
+// The last task on a job's home leaves floe_run_task only once the job has another home. So this node can be dropped as
+// soon as that task has exited.
+Future<> TaskHost::end_task(LocalTask& task, std::string failure_cause) {
+  co_await task.handle_end_request(failure_cause);
+  for (const auto& [job_id, group] : groups_) {
+    if (group->find_task(task.get_token()) == &task && group->is_at_home() && !group->has_active_task()) {
+      const uint64_t ended_job_id = job_id;
+      co_await with_timeout(clock_, group->flush_output(), kEndReportTimeout).as_result();
+      co_return co_await wait_for_departure_(ended_job_id);
+    }
+  }
+  co_return Ok{};
+}
+
 Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignment) {
   if (cluster_.is_node_dropped(home)) {
     co_return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
+  }
+  if (const wire::JobLocationT* location =
+          assignment.request ? cluster_.find_job_location(assignment.request->name) : nullptr;
+      location != nullptr && location->version > assignment.location_version &&
+      !std::ranges::binary_search(location->hosts, messenger_.get_self())) {
+    co_return make_error(ErrorCode::kUnavailable, "node {} has been dropped since the assignment",
+                         messenger_.get_self());
   }
   const uint64_t job_id = assignment.job_id;
   const bool is_removal = assignment.tasks.empty();
   const bool has_failed = assignment.must_kill;
   std::unique_ptr<TaskGroup>& group = groups_[job_id];
   if (!group) {
-    group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, observer_, job_id, home);
+    group = std::make_unique<TaskGroup>(messenger_, clock_, random_, launcher_, cluster_, observer_, job_id, home);
     group->set_launch_allowed(is_launch_allowed_);
   }
   co_await group->assign_tasks(home, std::move(assignment));

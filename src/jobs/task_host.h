@@ -13,8 +13,11 @@ namespace floe {
 /// The destructor kills the processes.
 class TaskHost : public AsyncScope {
  public:
+  /// As JobHome::wait_for_departure.
+  using DepartureWaiter = Function<Future<>(uint64_t job_id)>;
+
   TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
-           JobCluster& cluster, BarrierObserver& observer, Generation generation);
+           JobCluster& cluster, BarrierObserver& observer, Generation generation, DepartureWaiter wait_for_departure);
 
   /// No process is started before this call.
   void allow_launches();
@@ -31,6 +34,7 @@ class TaskHost : public AsyncScope {
 
  private:
   Future<> assign_tasks(NodeId home, wire::AssignTasksRequestT assignment);
+  Future<> end_task(LocalTask& task, std::string failure_cause);
   Future<wire::InspectFilesReplyT> inspect_files(wire::InspectFilesRequestT request);
   /// Calls `void visit(TaskGroup&)` if this node hosts the job.
   void visit_group(uint64_t job_id, auto visit);
@@ -48,6 +52,7 @@ class TaskHost : public AsyncScope {
   TaskLauncher& launcher_;
   JobCluster& cluster_;
   BarrierObserver& observer_;
+  DepartureWaiter wait_for_departure_;
   bool is_launch_allowed_ = false;
   /// By job id.
   absl::btree_map<uint64_t, std::unique_ptr<TaskGroup>> groups_;

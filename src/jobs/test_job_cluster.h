@@ -27,7 +27,8 @@ class TestJobCluster : public JobCluster {
                                  .version = request.expected_version + 1,
                                  .home = request.home,
                                  .hosts = request.hosts,
-                                 .job_id = request.job_id};
+                                 .job_id = request.job_id,
+                                 .idle_hosts = request.idle_hosts};
     }
     return Ok{};
   }

@@ -295,7 +295,6 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
 Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
   uint64_t synced_version = 0;
   while (true) {
-    // A request to a dead node would outlast its drop by up to kAnswerTimeout.
     while (get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
            subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_)) !=
                list_needed_nodes(context_)) {
@@ -310,9 +309,24 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
     request.directive = stops_.take_directive();
     request.timeout_seconds = to_seconds(wait_time);
     const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
-    const auto replies =
-        co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(list_needed_nodes(context_), request, timeout)
-            .as_result();
+    const std::vector<NodeId> needed_nodes = list_needed_nodes(context_);
+    const auto are_all_needed = [this, needed_nodes] {
+      return std::ranges::includes(list_needed_nodes(context_), needed_nodes);
+    };
+    // A request to a dead node must not outlast its drop.
+    Future<std::vector<wire::HoldJobsReplyT>> call =
+        supervise_future(*this, context_.broadcaster.gather<wire::HoldJobsReplyT>(needed_nodes, request, timeout),
+                         [this, are_all_needed]() -> Future<> {
+                           if (!are_all_needed()) {
+                             return make_error(ErrorCode::kConflict, "a node is no longer needed");
+                           }
+                           return when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
+                         });
+    const auto replies = co_await call.as_result();
+    if (!replies && !are_all_needed()) {
+      restart_wait();
+      continue;
+    }
     if (replies) {
       std::vector<std::string> unheld_jobs;
       for (const wire::HoldJobsReplyT& reply : *replies) {

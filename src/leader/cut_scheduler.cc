@@ -414,6 +414,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   } else {
     reply.outcome = attempt_->has_begun_commit() ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
     reply.reason = fmt::format("while {}: {}", attempt_->get_phase(), result.error().message);
+    if (const std::vector<NodeId> nodes = list_unavailable_nodes(context_);
+        !nodes.empty() && reply.reason.find(describe_nodes(nodes)) == std::string::npos) {
+      reply.reason += fmt::format("; {} fell silent or restarted", describe_nodes(nodes));
+    }
     if (const std::vector<NodeId> full_nodes = list_full_disks(context_); !full_nodes.empty()) {
       reply.reason += fmt::format("; no disk space is left on {}", describe_nodes(full_nodes));
     }

@@ -64,6 +64,7 @@ Result<> open_view_without(ClusterRecord& record, const DropPlan& plan) {
   }
   record.is_reassigning = true;
   record.dropping_nodes = plan.nodes;
+  remove_lost_hosts(record, plan.nodes);
   orphan_jobs(record, plan.nodes, record.next_homes);
   for (const NodeId node : plan.list_removed_nodes()) {
     find_member(record, node)->readmission_epoch = 0;
