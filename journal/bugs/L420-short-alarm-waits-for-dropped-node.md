@@ -1,4 +1,4 @@
-# A short alarm waited for a node that had been dropped
+# L420: A short alarm waited for a node that had been dropped
 
 State: fixed
 
