@@ -265,13 +265,15 @@ class ViewChangeAlarm {
     }
   }
 
-  /// The simulator knows that an idle node holds nothing unless it has had a task. For a former host it takes the
-  /// record's claim, and the oracles check that claim.
+  /// The simulator knows that an idle node holds nothing unless it has had a task. For a host or a former one it takes
+  /// the record's claim, and the oracles check that claim.
   bool may_lose(NodeId node) {
     const ClusterRecord& record = cluster_.get_record();
+    Participant* participant = cluster_.find_participant(node);
+    const bool is_about_to_write = participant != nullptr && participant->get_write_recorder().is_recording();
     return contains_node(idle_nodes_, node) &&
            (!task_hosts_.contains(node) ||
-            (!has_job_progress(record, node) && !has_changed_since_base_cut(record, node)));
+            (!is_about_to_write && !has_job_progress(record, node) && !has_changed_since_base_cut(record, node)));
   }
 
   /// Returns a node that holds no unsaved write and no task, or none. Former hosts and the nodes of the present phase

@@ -42,6 +42,7 @@ class WriteRecorder : public AsyncScope {
   Future<> record_job_state(uint64_t job_id, const RecordedJobState& state);
 
   bool may_be_recorded_as_changed() const;
+  bool is_recording() const { return is_recording_; }
   /// The time since a page was last written or taken.
   Duration get_idle_time() const { return clock_.now() - last_change_time_; }
   /// Makes the next write wait for a new recording, so that the leader can withdraw the second fact. Fails during one.
