@@ -15,7 +15,7 @@ There are two halves: the cut must get what libraries have buffered, and a resto
 | End the processes only at a freeze, and name the files at a checkpoint | Every automatic rollback goes to a checkpoint, so it would only report the loss. |
 | Fork at the cut, and let the child exit into copies of the files | Not built. The child lacks the other threads, so an exit that joins one hangs. It also needs a copy of each file at each cut. |
 | End every process at every cut | The main job, which has no file open, would pay a start and all its page faults at each checkpoint. |
-| **End the processes that have a file open for writing, at every cut** | Chosen. The interface already lets a task continue in a new process between any two steps. |
+| **End the processes that have a file open for writing, at every cut** | Chosen first, and [then narrowed](#flush-first-and-replace-only-with-evidence). The interface already lets a task continue in a new process between any two steps. |
 
 Three things remain that know a library, and none runs library code while the program does.
 
@@ -33,6 +33,31 @@ The first design took every truncating open for such a start. But "create it if 
 those jobs then had no exact checkpoint. Observing `stat` would not tell them apart, since libgfortran always calls it. So a process that has created such a
 file is replaced once before its first step, when there is no record to lose. A Fortran unit at its default position makes no call
 that shows it before its first record, so the binding asks each unit.
+
+## Flush first, and replace only with evidence
+
+The design above made a checkpoint without a fault change files ([L400](bugs/L400-checkpoint-changes-files.md)). With a start of 5 s, an open log and a checkpoint
+every 3 s, a task also made 102 steps in 30 s instead of 484. And a cut inside a restartable step paused jobs that 36616be had resumed.
+
+| Option | Result |
+|---|---|
+| Replace with evidence, and otherwise keep the process and name its files | A step that creates a file once in the job makes the same calls as one that does so once in each process. So every monthly history file would be named, and its job paused by a rollback. It does nothing for the cost, or inside a step. |
+| Let the successor's first truncating `open` in a step continue the file | Only for write-only files. It is wrong for a file that a later step truncates on purpose, and repeats a header. |
+| Skip the successor's renames and deletions, and kill the rest of a wrapper | A lie to the program for each kind of call, and no help for NetCDF or Fortran. |
+| Try every start twice | The trial itself rotates logs and runs wrappers, also for the programs that need no replacement. |
+| **Flush what libfloe knows, and replace for the rest, with evidence** | Chosen. |
+
+The per-library flush had failed because an unknown library was silently wrong. Now libfloe must name each file that it has flushed, and the node,
+which sees all descriptors, ends the process or names the file for any other. So the flush can give up on every hard case, and does:
+
+- It runs at a cut, so steps do not pay for it (H142). Restartable jobs also flush after each step, within a twentieth of their time.
+- It guesses no idle thread. A thread whose start function is not in OpenMP or OpenBLAS forbids the flush of libraries without locks.
+- It rewrites no HDF5 superblock, and patches no C++ constructor. An HDF5 file needs the exit, and a C++ stream is found once by a search.
+- A Fortran unit is flushed by the binding, in Fortran, and only if it is the file's one descriptor.
+
+`nc_sync` failed for Zarr: libnetcdf 4.9.0 writes a variable's metadata only in `nc_close`, and crashes when it opens a dataset without that. Closing and reopening
+the dataset could change its identifiers. So a forked child closes it. That is safe here, unlike the fork of the first table: the dataset
+has no descriptor, the program has no other thread, and none of its code runs in the child. A diskless dataset takes the same path.
 
 ## Removing later changes
 

@@ -2,13 +2,10 @@
 
 ## Reproduced
 
-Testers and developers (all models) reproduced each of these, or found it in the code. The split log and the lingering thread are expected failures in
-`tests/bindings/test_replaced_processes.py`, and the last row names its own.
+Testers and developers (all models) reproduced each of these, or found it in the code.
 
 | Area | What happens | Cause |
 |---|---|---|
-| Replaced processes | The first checkpoint splits a log if each process truncates it in its first step, rotates it, or a wrapper moves it. An implicit Fortran unit loses its first record. A Zarr dataset that each start recreates is erased, and is not named. At 36616be only a move or a restore did so. | Floe learns what a start does only from a later process. |
-| Slow processes | With a start of 5 s, an open log and a checkpoint every 3 s, a task made 102 steps in 30 s, against 484 at 36616be. With a thread that outlives `floe_run_task`, a cut took 10 s instead of 0.08 s, and named a complete log. | Each cut replaces the process, whatever that costs. |
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
 
 ## Not diagnosed

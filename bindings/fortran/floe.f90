@@ -158,6 +158,10 @@ module floe
       type(c_ptr), value :: client, user_data
       type(c_funptr), value :: callback
     end function
+    subroutine c_set_file_flusher(flusher) bind(c, name='floe_set_file_flusher')
+      import
+      type(c_funptr), value :: flusher
+    end subroutine
     integer(c_int) function c_run_task(client, step, user_data) bind(c, name='floe_run_task')
       import
       type(c_ptr), value :: client, user_data
@@ -323,6 +327,7 @@ contains
     integer(c_int) :: result
     state%step => step
     call report_rewound_units()
+    call c_set_file_flusher(c_funloc(flush_file))
     result = c_run_task(client%handle, c_funloc(run_step), c_loc(state))
     if (present(is_done)) is_done = result == FLOE_OK
     if (result /= FLOE_STOPPED .or. present(status)) then
@@ -571,6 +576,20 @@ contains
       end if
     end do
   end subroutine
+
+  ! The FLUSH of an asynchronous unit would take the status of a pending transfer from the program's WAIT.
+  integer(c_int) function flush_file(descriptor) bind(c, name='')
+    integer(c_int), value :: descriptor
+    character(len=32) :: path, asynchronous
+    integer :: unit, status
+    logical :: is_open
+    flush_file = 0
+    write (path, '(a,i0)') '/proc/self/fd/', descriptor
+    inquire (file=path, opened=is_open, number=unit, asynchronous=asynchronous, iostat=status)
+    if (status /= 0 .or. .not. is_open .or. asynchronous == 'YES') return
+    flush (unit, iostat=status)
+    if (status == 0) flush_file = 1
+  end function
 
   ! The node collects a task's output when it reaches a barrier.
   subroutine flush_units()

@@ -137,6 +137,12 @@ typedef void (*floe_cut_callback)(const floe_task* task, void* user_data);
 floe_status floe_set_cut_callback(floe_client* client, floe_cut_callback callback, void* user_data);
 /* Inside a cut callback: fails the job in place of this process's next step, or when the task moves or pauses. */
 void floe_fail_cut_callback(const floe_task* task);
+/* For bindings, on the thread of floe_run_task. A cut need not end the process for a file that the binding flushes.
+   flusher writes the buffer of descriptor, and returns 0 if it has none. Or the binding lists the descriptors that it
+   flushes at the end of each step. */
+typedef int (*floe_file_flusher)(int descriptor);
+void floe_set_file_flusher(floe_file_flusher flusher);
+void floe_set_flushed_descriptors(const int* descriptors, size_t count);
 /* For bindings whose callbacks can end without a return value: a floe_step_function whose user_data is a
    floe_step_procedure. The step fails unless that procedure stores another result. */
 typedef void (*floe_step_procedure)(const floe_task* task, floe_step_result* result);

@@ -229,6 +229,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | fixed |
 | [W371](W371-alarm-fails-as-rebooted-nodes-return.md) | An alarm's freeze reports a failure as rebooted nodes return | fixed |
 | [W380](W380-reopened-file-repeats-records.md) | A file that each step reopened repeated records after a restore | fixed |
+| [L400](L400-checkpoint-changes-files.md) | A checkpoint without a fault erased or split a task's file | fixed |
 | [L410](L410-restore-undoes-other-writer.md) | A restore undid another program's write in place | fixed |
 | [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
 | [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |

@@ -77,6 +77,15 @@ void SimulatedProcess::close_file() {
   }
 }
 
+std::vector<std::string> SimulatedProcess::flush_file() {
+  if (!buffered_records_ || command_.task_index % 2 == 0) {
+    return {};
+  }
+  close_file();
+  buffered_records_.emplace();
+  return {kFilePath};
+}
+
 class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
  public:
   ProcessHandle(SimulatedLauncher& launcher, Program program, const TaskCommand& command, TaskCallbacks callbacks)
@@ -103,9 +112,12 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
     return std::vector<FileEvent>(
         process_ && process_->has_open_file() && !std::exchange(has_reported_file_, true) ? 1 : 0);
   }
-  OpenFiles list_open_files() const override {
-    return process_ && process_->has_open_file() ? OpenFiles{.paths = {kFilePath}, .may_have_buffers = true}
-                                                 : OpenFiles();
+  OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const override {
+    if (!process_ || !process_->has_open_file()) {
+      return {};
+    }
+    return flushed_paths.empty() ? OpenFiles{.paths = {kFilePath}, .may_have_buffers = true}
+                                 : OpenFiles{.flushed_paths = {kFilePath}};
   }
   uint64_t get_file_write_count() const override { return 0; }
   void kill() override { end_process({.signal = SIGKILL}); }

@@ -36,6 +36,8 @@ class SimulatedProcess : public AsyncScope {
   /// Adds a record of `step_index` to the buffer of the job's file, which opens it. A kill loses the buffer.
   void write_record(uint64_t step_index);
   void close_file();
+  /// Returns the flushed paths. Only tasks with an odd index can flush, so a cut ends the processes of the others.
+  std::vector<std::string> flush_file();
   bool has_open_file() const { return buffered_records_.has_value(); }
   void set_file_version(FileVersion version) { command_.files.version = version; }
 

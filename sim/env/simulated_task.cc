@@ -81,7 +81,13 @@ Future<bool> SimulatedTask::run_steps(SimulatedProcess& process, SimulatedTask& 
       co_await process.call(request);
       continue;
     }
+    if (status == Status::kMustFlushFiles) {
+      const wire::ReportFlushedFilesRequestT request{.token = task.token_, .paths = process.flush_file()};
+      co_await process.call(request);
+      continue;
+    }
     const wire::StepResult result = co_await step(process, task);
+    task.synchronizer_->get_segment().get_slot(task.get_index()).has_flushed_files = false;
     task.record_compute_end();
     if (result == wire::StepResult::kNext) {
       if (!options.neighbors) {

@@ -85,6 +85,19 @@ std::string_view get_symbol_names(const dl_phdr_info& object) {
 
 bool is_floe_library(const dl_phdr_info& object) { return find_dynamic_section(object) == &_DYNAMIC[0]; }
 
+bool is_symbol_imported(std::string_view text, std::string_view library_name) {
+  auto has_symbol = [&](const dl_phdr_info& object) {
+    return !is_floe_library(object) &&
+           std::string_view(object.dlpi_name).find(library_name) == std::string_view::npos &&
+           get_symbol_names(object).find(text) != std::string_view::npos;
+  };
+  return ::dl_iterate_phdr(
+             [](dl_phdr_info* object, size_t /*size*/, void* test) {
+               return static_cast<int>((*static_cast<decltype(has_symbol)*>(test))(*object));
+             },
+             &has_symbol) != 0;
+}
+
 // dl_iterate_phdr also lists an object that another thread is relocating, but `dlopen` waits for that.
 Result<> redirect_imports(std::span<const Redirection> redirections, bool (*is_selected)(std::string_view names)) {
   Result<> result = Ok{};

@@ -22,6 +22,9 @@ struct Redirection {
 /// Returns the string table of the dynamic symbols.
 std::string_view get_symbol_names(const dl_phdr_info& object);
 bool is_floe_library(const dl_phdr_info& object);
+/// Whether a loaded object has a symbol whose name contains `text`, other than libfloe and the library that defines it,
+/// whose path contains `library_name`.
+bool is_symbol_imported(std::string_view text, std::string_view library_name);
 
 inline bool opens_regions(std::string_view symbol_names) {
   return symbol_names.find("floe_open_region") != std::string_view::npos ||

@@ -7,11 +7,11 @@
 #include <iostream>
 
 #include "client/client.h"
+#include "client/cpp_streams.h"
 #include "client/file_buffers.h"
 #include "client/fortran_units.h"
 #include "client/mpi_progress.h"
 #include "client/netcdf_datasets.h"
-#include "client/unclosed_streams.h"
 #include "ipc/rank_control.h"
 
 namespace floe {

@@ -185,6 +185,15 @@ void floe_fail_cut_callback(const floe_task* task) {
   }
 }
 
+void floe_set_file_flusher(floe_file_flusher flusher) {
+  floe::get_task_state().runner.get_file_flusher().set_binding_flusher(flusher);
+}
+
+void floe_set_flushed_descriptors(const int* descriptors, size_t count) {
+  floe::get_task_state().runner.get_file_flusher().set_flushed_descriptors(
+      {descriptors, descriptors == nullptr ? 0 : count});
+}
+
 floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure) {
   floe_step_result result = FLOE_STEP_FAILED;
   if (procedure != nullptr) {

@@ -11,9 +11,9 @@
 #include <iostream>
 
 #include "base/system_error.h"
+#include "client/cpp_streams.h"
 #include "client/file_buffers.h"
 #include "client/netcdf_datasets.h"
-#include "client/unclosed_streams.h"
 #include "ipc/mapped_memory.h"
 
 namespace floe {
@@ -23,6 +23,10 @@ namespace {
 constexpr Duration kNodeCheckInterval = 250ms;
 /// The polls of a wait before its first system call, which take a few microseconds.
 constexpr int kSpinCount = 512;
+/// The flushes after steps take at most 1 part in this many of the time, besides a burst of kMaxFlushBurst. Flushing a
+/// compressed chunk after each short step took 80 times as long as the steps (journal/bugs/H142).
+constexpr int kFlushTimeDivisor = 20;
+constexpr Duration kMaxFlushBurst = 1s;
 
 /// With empty buffers this makes no system call.
 void flush_standard_streams() {
@@ -62,6 +66,8 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
                                   .has_cut_callback = program_.cut_callback != nullptr};
   FLOE_RETURN_IF_ERROR(flush_c_streams());  // The node recognizes a repeated header only before the first step.
   for (flush_standard_streams();; request.is_rejoining = true) {
+    // A cut may come before the reply.
+    FLOE_RETURN_IF_ERROR(flush_files(!reported_files_.paths.empty() || has_open_datasets()));
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);
     if (reply->must_stop) {
@@ -100,6 +106,7 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   slot_ = reinterpret_cast<TaskSegment::Slot*>(static_cast<std::byte*>(header) +
                                                TaskSegment::get_slot_offset(task_.task_index));
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
+  is_restartable_ = reply.is_restartable;
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
 }
@@ -167,8 +174,13 @@ Result<bool> TaskRunner::run_steps() {
       FLOE_RETURN_IF_ERROR(run_cut_callback());
       continue;
     }
+    if (*status == Status::kMustFlushFiles) {
+      FLOE_RETURN_IF_ERROR(flush_files(true));
+      continue;
+    }
     const Result<wire::StepResult> result = run_step();
     FLOE_RETURN_IF_ERROR(result);
+    FLOE_RETURN_IF_ERROR(flush_files_after_step());
     if (*result == wire::StepResult::kNext) {
       if (!program_.neighbors) {
         FLOE_RETURN_IF_ERROR(drain_output());
@@ -215,6 +227,34 @@ Result<> TaskRunner::run_cut_callback() {
   program_.cut_callback(&task_, program_.cut_callback_data);
   return task_.client->connection->call(
       wire::EndCutCallbackRequestT{.token = token_, .has_failed = has_callback_failed_});
+}
+
+Result<> TaskRunner::flush_files(bool must_report) {
+  FlushedFiles files = file_flusher_.flush_files();
+  if (!must_report && files == reported_files_) {
+    return Ok{};
+  }
+  reported_files_ = std::move(files);
+  return task_.client->connection->call(
+      wire::ReportFlushedFilesRequestT{.token = token_,
+                                       .paths = reported_files_.paths,
+                                       .has_unflushed_dataset = reported_files_.has_unflushed_dataset,
+                                       .has_hidden_dataset = reported_files_.has_hidden_dataset});
+}
+
+Result<> TaskRunner::flush_files_after_step() {
+  using Clock = std::chrono::steady_clock;
+  const bool must_flush = is_restartable_ && file_flusher_.may_have_files() && Clock::now() >= next_flush_time_;
+  if (must_flush) {
+    const Clock::time_point start_time = Clock::now();
+    FLOE_RETURN_IF_ERROR(flush_files(false));
+    next_flush_time_ = std::max(next_flush_time_, start_time - kFlushTimeDivisor * kMaxFlushBurst) +
+                       kFlushTimeDivisor * (Clock::now() - start_time);
+  }
+  if (std::atomic<bool>& has_flushed_files = slot_.load()->has_flushed_files; has_flushed_files != must_flush) {
+    has_flushed_files = must_flush;
+  }
+  return Ok{};
 }
 
 Result<> TaskRunner::wait_inside_step(std::string_view function_name, auto wait) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/client.h"
+#include "client/file_flusher.h"
 #include "ipc/poller.h"
 #include "sync/task_synchronizer.h"
 
@@ -35,6 +36,8 @@ class TaskRunner {
   /// Lets the node see that the task could have yielded now. Requires a yield flag.
   void record_yield_poll() const;
   void fail_cut_callback() { has_callback_failed_ = true; }
+  /// For the thread that runs the steps.
+  FileFlusher& get_file_flusher() { return file_flusher_; }
 
  private:
   using Status = TaskSynchronizer::Status;
@@ -45,6 +48,10 @@ class TaskRunner {
   Result<bool> run_steps();
   Result<wire::StepResult> run_step();
   Result<> run_cut_callback();
+  /// Flushes the files. Unless `must_report`, the node gets no report that equals the last one.
+  Result<> flush_files(bool must_report);
+  /// Does so after each step of a restartable job, as long as that takes a small part of the time.
+  Result<> flush_files_after_step();
   /// Runs `Result<> wait()` as the API function `function_name`.
   Result<> wait_inside_step(std::string_view function_name, auto wait);
   /// Repeats `Status poll()` until it is not kPending. Fails if the node is gone.
@@ -61,6 +68,11 @@ class TaskRunner {
   uint64_t token_ = 0;
   Program program_;
   std::optional<TaskSynchronizer> synchronizer_;
+  FileFlusher file_flusher_;
+  FlushedFiles reported_files_;
+  bool is_restartable_ = false;
+  /// `flush_files_after_step` does nothing before this time.
+  std::chrono::steady_clock::time_point next_flush_time_;
   /// It outlasts the wait for a slower task, so that a task keeps its core between steps.
   ipc::Poller poller_{10ms, 20ms, ipc::Poller::read_task_load};
   std::atomic<Activity> activity_ = Activity::kOutsideStep;

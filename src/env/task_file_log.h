@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -21,6 +22,11 @@ constexpr FileVersion make_write_version(uint64_t generation, uint32_t epoch) {
   return make_file_version(generation, epoch) + 1;
 }
 constexpr bool is_write_version(FileVersion version) { return version % 2 == 1; }
+
+inline bool has_compressed_suffix(std::string_view path) {
+  return std::ranges::any_of(std::array{".gz", ".bz2", ".xz", ".zst", ".zip"},
+                             [&](const char* suffix) { return path.ends_with(suffix); });
+}
 
 enum class FileEventKind : uint8_t {
   /// The task may buffer data for a file. It has no path, and is reported once for each process.
@@ -44,14 +50,21 @@ struct FileEvent {
 
 /// The files that the processes of a task have open for writing.
 struct OpenFiles {
+  /// Those for which a library may hold records.
   std::vector<std::string> paths;
-  /// A new process of the task would erase one of them.
+  /// The others.
+  std::vector<std::string> flushed_paths;
+  /// The files, open or not, that the process has created before its first step.
+  std::vector<std::string> created_paths;
+  /// Increases when it opens a file for writing, or appends text, before its first step.
+  uint64_t start_change_count = 0;
+  /// There is no evidence that a new process of the task would continue its files.
   bool is_restart_destructive = false;
-  /// The process has created one of them at its start, so only a second process can show whether it would be erased.
-  bool has_untested_file = false;
-  /// A library may hold records of finished steps for one that a new process would not erase.
+  /// Only a second process can show whether it would. That one must start before a step has written a record.
+  bool needs_trial = false;
+  /// A library is likely to hold records of finished steps for one of `paths` that a new process would not erase.
   bool may_have_buffers = false;
-  /// A new process would erase all of them.
+  /// A new process would erase all of `paths`.
   bool are_all_recreated = false;
 };
 
@@ -68,6 +81,10 @@ struct FileObservation {
   FileVersion version = 0;
   /// An earlier process of the task has called floe_run_task.
   bool is_resumed = false;
+  /// The previous process was ended before its first step, because of `OpenFiles::needs_trial`.
+  bool follows_trial = false;
+  /// The `created_paths` of that process.
+  std::vector<std::string> trial_paths;
   /// The `hash_bytes` of the path of each of the job's kContinuable events, in ascending order.
   std::vector<uint64_t> continued_files;
   std::vector<JobMount> mounts;

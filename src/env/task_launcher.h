@@ -124,8 +124,8 @@ class TaskProcess {
   virtual void mark_started() = 0;
   /// Returns the events since the last call. Called at every step, so it must be cheap.
   virtual std::vector<FileEvent> take_file_events() = 0;
-  /// Includes the files of descendants.
-  virtual OpenFiles list_open_files() const = 0;
+  /// Includes the files of descendants. The process has flushed the files at `flushed_paths`, if they are open.
+  virtual OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const = 0;
   /// Increases with each write to a file.
   virtual uint64_t get_file_write_count() const = 0;
 };

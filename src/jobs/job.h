@@ -311,7 +311,7 @@ class Job : public AsyncScope {
   void handle_file_event(const wire::TaskEventT& event);
   /// Whether a cut must wait for `close_files`, or for processes that are exiting.
   bool must_close_files() const;
-  Future<wire::ListOpenFilesReplyT> list_open_files(Duration timeout);
+  Future<wire::ListOpenFilesReplyT> list_open_files(bool must_flush, Duration timeout);
   /// Ends the processes that have files open.
   Future<> close_files();
   void capture_file_version(wire::JobRecordT& record) const;

@@ -268,6 +268,7 @@ Future<> Job::start_moved_tasks() {
   request.job_id = record_.id;
   request.file_version = get_write_version();
   request.mounts = encode_mounts(record_);
+  request.continued_files = record_.continued_files;
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {

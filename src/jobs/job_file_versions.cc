@@ -1,7 +1,8 @@
 // How a job's home makes each cut hold every record of the tasks' files, and each restore remove the later ones.
 //
-// Before a cut, it ends the processes that have files open, which makes any library write its buffers. The cut then
-// stores a FileVersion. The hosts log how to undo each later change, and apply those logs before a restored job starts.
+// Before a cut, each process flushes the files that libfloe can flush. The home ends those that have any other file
+// open, which makes any library write its buffers. The cut then stores a FileVersion. The hosts log how to undo each
+// later change, and apply those logs before a restored job starts.
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -66,8 +67,8 @@ bool Job::must_close_files() const {
           (file_closing_ == FileClosing::kSkipped && !cluster_.is_holding_for_checkpoint()));
 }
 
-Future<wire::ListOpenFilesReplyT> Job::list_open_files(Duration timeout) {
-  const wire::ListOpenFilesRequestT request{.job_id = record_.id};
+Future<wire::ListOpenFilesReplyT> Job::list_open_files(bool must_flush, Duration timeout) {
+  const wire::ListOpenFilesRequestT request{.job_id = record_.id, .must_flush = must_flush};
   std::vector<Future<wire::ListOpenFilesReplyT>> calls;
   for (const NodeId host : get_hosts()) {
     calls.push_back(with_timeout(
@@ -78,6 +79,7 @@ Future<wire::ListOpenFilesReplyT> Job::list_open_files(Duration timeout) {
   for (const wire::ListOpenFilesReplyT& reply : replies) {
     std::ranges::copy(reply.tasks, std::back_inserter(files.tasks));
     add_named_files(files.paths, reply.paths);
+    add_named_files(files.flushed_paths, reply.flushed_paths);
     files.is_restart_destructive |= reply.is_restart_destructive;
     files.may_have_buffers |= reply.may_have_buffers;
   }
@@ -89,11 +91,11 @@ Future<> Job::close_files() {
   const uint64_t round = runtime_.round;
   const uint64_t assignment_count = assignment_count_;
   const bool was_starting_tasks = is_starting_tasks_;
-  const Result<wire::ListOpenFilesReplyT> files = co_await list_open_files(kListingTimeout).as_result();
+  const Result<wire::ListOpenFilesReplyT> files = co_await list_open_files(true, kListingTimeout).as_result();
   if (!files) {
     co_await sleep_for(clock_, kJobRetryDelay);
   }
-  // A checkpoint must neither erase a file nor pause a job whose program has been rebuilt.
+  // A checkpoint must neither change a file nor pause a job whose program has been rebuilt.
   bool must_skip = false;
   if (files && !files->tasks.empty() && cluster_.is_holding_for_checkpoint()) {
     must_skip = files->is_restart_destructive;
@@ -128,8 +130,11 @@ Future<> Job::prepare_file_capture(Duration timeout) {
   if (record_.has_files && record_.is_file_version_stale && !hosts_.empty() && !can_save_as_unstarted() &&
       (runtime_.is_stopped || record_.request->is_restartable)) {
     const Result<wire::ListOpenFilesReplyT> files =
-        co_await list_open_files(std::min(timeout, kFileMeasurementTimeout)).as_result();
+        co_await list_open_files(false, std::min(timeout, kFileMeasurementTimeout)).as_result();
     open_files_ = files ? files->paths : std::vector{record_.request->working_directory + "/"};
+    if (files && !runtime_.is_stopped) {  // The repeated step may repeat its records.
+      add_named_files(open_files_, files->flushed_paths);
+    }
     may_have_buffers_ = !files || files->may_have_buffers;
   }
   co_return Ok{};

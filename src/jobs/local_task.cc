@@ -47,8 +47,12 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.append_files = request.append_files;
   command.files = files;
   command.files.is_resumed = has_started_;
+  command.files.follows_trial = has_checked_start_;
+  command.files.trial_paths = trial_files_.created_paths;
   command.files.allows_setuid = request.allows_setuid;
   working_directory_ = request.working_directory;
+  is_restartable_ = request.is_restartable;
+  flush_report_ = {};
   for (const wire::ResourceLimit& limit : request.resource_limits) {
     command.resource_limits.push_back({limit.resource(), limit.soft_limit(), limit.hard_limit()});
   }
@@ -75,6 +79,10 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   callbacks.on_exit = [this, &launcher, job_id, &request, &files, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
     fails_when_stopped_ |= is_trial_ending_ && !status.is_success();
+    if (is_trial_ending_) {
+      const uint64_t start_change_count = std::exchange(trial_files_, process_->list_open_files({})).start_change_count;
+      trial_files_.is_restart_destructive |= trial_files_.start_change_count != start_change_count;
+    }
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
     if (stage_ == Stage::kStarting && (std::exchange(is_trial_ending_, false) ||
                                        (status.is_node_exiting && (has_started_ || request.is_restartable) &&
@@ -142,14 +150,42 @@ OpenFiles LocalTask::list_open_files() const {
   if (stage_ == Stage::kRetired) {
     return closing_files_;
   }
-  OpenFiles files = process_ && has_started_ && is_active() ? process_->list_open_files() : OpenFiles();
-  if (files.paths.empty() && is_stepping() && has_open_dataset()) {
+  if (!process_ || !has_started_ || !is_active()) {
+    return {};
+  }
+  const TaskSegment::Slot& slot = segment_->get_slot(index_);
+  const bool is_flushed = is_stepping() && slot.has_flushed_files;
+  const bool has_dataset = is_flushed ? flush_report_.has_unflushed_dataset : is_stepping() && has_open_dataset();
+  OpenFiles files = process_->list_open_files(is_flushed ? flush_report_.paths : std::vector<std::string>());
+  if (files.paths.empty() && has_dataset) {
     files.paths.push_back(working_directory_ + "/");
   }
-  files.is_restart_destructive |= fails_when_stopped_ && std::ranges::any_of(files.paths, is_gzip_file);
-  files.may_have_buffers |= !files.paths.empty() && !files.are_all_recreated && is_stepping() &&
-                            (has_open_dataset() || segment_->get_slot(index_).has_cpp_stream);
+  files.is_restart_destructive |= files.needs_trial || trial_files_.is_restart_destructive ||
+                                  (is_flushed ? flush_report_.has_hidden_dataset : has_dataset) ||
+                                  (fails_when_stopped_ && std::ranges::any_of(files.paths, is_gzip_file));
+  files.may_have_buffers |=
+      !files.paths.empty() && !files.are_all_recreated && (has_dataset || (is_stepping() && slot.has_cpp_stream));
   return files;
+}
+
+void LocalTask::start_flush() {
+  if (is_stepping() && !join_ && !flush_deadline_ && !segment_->get_slot(index_).has_flushed_files &&
+      !list_open_files().paths.empty()) {
+    flush_deadline_ = clock_.now() + kFileClosingTimeout;
+    segment_->get_slot(index_).must_flush_files = true;
+    segment_->wake_tasks(TaskSegment::get_wake_mask(index_));
+  }
+}
+
+void LocalTask::record_flush(wire::ReportFlushedFilesRequestT report) {
+  if (!report.paths.empty()) {
+    count_probe<"jobs.files_flushed">();
+  }
+  flush_report_ = std::move(report);
+  flush_deadline_.reset();
+  if (is_active()) {
+    segment_->get_slot(index_).has_flushed_files = true;
+  }
 }
 
 void LocalTask::start_kill_timer() {
@@ -172,6 +208,7 @@ void LocalTask::retire_process(bool must_kill) {
   if (must_kill && stage_ != Stage::kFailed) {
     process_->kill();
   } else {
+    segment_->get_slot(index_).has_flushed_files = false;  // The exit may write to any file.
     closing_files_ = list_open_files();
     start_kill_timer();
   }
@@ -239,7 +276,10 @@ void LocalTask::mark_done() {
 void LocalTask::assign_slot(std::shared_ptr<const TaskSegment> segment, const wire::AssignedTask& task) {
   const bool had_open_dataset = segment_ && has_open_dataset();
   const bool had_cpp_stream = segment_ && segment_->get_slot(index_).has_cpp_stream;
+  const bool had_flushed_files = segment_ && segment_->get_slot(index_).has_flushed_files;
+  flush_deadline_.reset();
   segment_ = std::move(segment);
+  segment_->get_slot(index_).has_flushed_files = had_flushed_files;
   segment_->get_slot(index_).has_cpp_stream = had_cpp_stream;
   segment_->get_slot(index_).has_open_dataset = had_open_dataset;
   assignment_ = task;
@@ -271,11 +311,15 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
       segment_->load_position(index_).state() != wire::TaskState::kJoining) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
   }
-  // A checkpoint replaces this process, unless the next one would erase a file. Trying that now costs no record.
-  if (stage_ == Stage::kStarting && process_ && !is_rank_ && !std::exchange(has_checked_start_, true) &&
-      process_->list_open_files().has_untested_file) {
-    is_trial_ending_ = true;
-    kill_timer_.start(kFileClosingTimeout, [this] { process_->kill(); });
+  flush_deadline_.reset();
+  // A checkpoint replaces a process that has an unflushed file, if the next one continues it. A trial costs no record.
+  if (stage_ == Stage::kStarting && process_ && !is_rank_ && !std::exchange(has_checked_start_, true)) {
+    const OpenFiles files = process_->list_open_files(flush_report_.paths);
+    if (!files.paths.empty() && files.needs_trial && !files.is_restart_destructive) {
+      is_trial_ending_ = true;
+      trial_files_ = files;
+      kill_timer_.start(kFileClosingTimeout, [this] { process_->kill(); });
+    }
   }
   if (is_trial_ending_) {
     return make_stop_reply();
@@ -305,6 +349,7 @@ void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remo
   reply.layout = std::make_unique<wire::SegmentLayoutT>(segment_->get_layout());
   reply.neighbors.assign(neighbors.begin(), neighbors.end());
   reply.has_remote_neighbor = has_remote_neighbor;
+  reply.is_restartable = is_restartable_;
   std::exchange(join_, {})->reply.set(std::move(reply));
 }
 

@@ -45,6 +45,11 @@ class LocalTask {
   void set_file_version(FileVersion version);
   /// Empty unless the task has begun its steps and may run another.
   OpenFiles list_open_files() const;
+  /// Asks the process, which is between two steps, to flush its open files.
+  void start_flush();
+  void record_flush(wire::ReportFlushedFilesRequestT report);
+  /// False after kFileClosingTimeout.
+  bool is_flushing() const { return flush_deadline_ && clock_.now() < *flush_deadline_ && is_stepping() && !join_; }
   /// Ends the process because the task leaves this node. Its exit status is ignored.
   void retire_process(bool must_kill);
 
@@ -111,10 +116,16 @@ class LocalTask {
   bool has_cut_callback_ = false;
   bool is_in_cut_callback_ = false;
   bool has_callback_failed_ = false;
+  bool is_restartable_ = false;
   bool has_checked_start_ = false;
   /// The process was told to stop before its first step, and another starts once it has exited.
   bool is_trial_ending_ = false;
   bool fails_when_stopped_ = false;
+  /// What that process had done when it was told to stop, and then when it exited.
+  OpenFiles trial_files_;
+  wire::ReportFlushedFilesRequestT flush_report_;
+  /// Set while the process owes a report.
+  std::optional<TimePoint> flush_deadline_;
   uint32_t timeout_count_ = 0;
   bool has_reported_dataset_ = false;
   /// Where a NetCDF dataset that has no descriptor is assumed to be.

@@ -226,11 +226,21 @@ void TaskGroup::set_file_version(FileVersion version) {
 
 void TaskGroup::set_mounts(const std::vector<std::string>& mounts) { files_.mounts = decode_mounts(mounts); }
 
-wire::ListOpenFilesReplyT TaskGroup::list_open_files() const {
+Future<wire::ListOpenFilesReplyT> TaskGroup::list_open_files(bool must_flush) {
+  if (must_flush) {
+    for (const auto& [index, task] : tasks_) {
+      task->start_flush();
+    }
+    while (std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->is_flushing(); })) {
+      co_await task_changed_.wait();
+    }
+  }
   wire::ListOpenFilesReplyT reply;
   for (const Tasks* tasks : {&tasks_, &retired_tasks_}) {
     for (const auto& [index, task] : *tasks) {
-      if (const OpenFiles files = task->list_open_files(); !files.paths.empty()) {
+      const OpenFiles files = task->list_open_files();
+      add_named_files(reply.flushed_paths, files.flushed_paths);
+      if (!files.paths.empty()) {
         reply.tasks.push_back(index);
         add_named_files(reply.paths, files.paths);
         reply.is_restart_destructive |= files.is_restart_destructive;
@@ -238,7 +248,7 @@ wire::ListOpenFilesReplyT TaskGroup::list_open_files() const {
       }
     }
   }
-  return reply;
+  co_return std::move(reply);
 }
 
 void TaskGroup::launch_tasks() {

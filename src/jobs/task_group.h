@@ -33,7 +33,9 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   Future<> start_tasks(NodeId home, FileVersion file_version);
   /// Sets those of the processes that start from now on.
   void set_mounts(const std::vector<std::string>& mounts);
-  wire::ListOpenFilesReplyT list_open_files() const;
+  void set_continued_files(std::vector<uint64_t> hashes) { files_.continued_files = std::move(hashes); }
+  /// Serves a ListOpenFilesRequest.
+  Future<wire::ListOpenFilesReplyT> list_open_files(bool must_flush);
   /// Serves a RunCutCallbacksRequest.
   Future<> run_cut_callbacks(bool must_start);
   /// Serves a RedirectJob.

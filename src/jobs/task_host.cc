@@ -80,6 +80,7 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
     Future<> reply = Ok{};
     visit_group(request.job_id, [&](TaskGroup& group) {
       group.set_mounts(request.mounts);
+      group.set_continued_files(request.continued_files);
       reply = group.start_tasks(home, request.file_version);
     });
     return reply;
@@ -101,8 +102,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       });
   messenger_.serve<wire::ListOpenFilesRequestT>(
       [this](NodeId /*home*/, const auto& request) -> Future<wire::ListOpenFilesReplyT> {
-        return groups_.contains(request.job_id) ? groups_.at(request.job_id)->list_open_files()
-                                                : wire::ListOpenFilesReplyT();
+        return groups_.contains(request.job_id) ? groups_.at(request.job_id)->list_open_files(request.must_flush)
+                                                : Future<wire::ListOpenFilesReplyT>(wire::ListOpenFilesReplyT());
       });
   messenger_.serve<wire::RollBackFilesRequestT>(
       [this](NodeId home, const auto& request) -> Future<wire::RollBackFilesReplyT> {
@@ -158,6 +159,11 @@ void TaskHost::serve_task_requests() {
       [](LocalTask& task, ClientId /*client*/, const auto& request) { return task.handle_rank_report(request); });
   serve_task_request<wire::DrainOutputRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.handle_drain_request(); });
+  serve_task_request<wire::ReportFlushedFilesRequestT>(
+      [](LocalTask& task, ClientId /*client*/, auto request) -> Future<> {
+        task.record_flush(std::move(request));
+        return Ok{};
+      });
   serve_task_request<wire::EndCutCallbackRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& request) -> Future<> {
         task.end_cut_callback(request.has_failed);

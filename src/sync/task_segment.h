@@ -57,6 +57,9 @@ class TaskSegment {
     std::atomic<wire::CollectiveKind> collective_kind;
     /// Set by the node and cleared by the task.
     std::atomic<bool> must_run_callback;
+    std::atomic<bool> must_flush_files;
+    /// The task's last ReportFlushedFilesRequest holds for every step that it has ended.
+    std::atomic<bool> has_flushed_files;
     /// After its last step, the process had a NetCDF dataset open. Some have no descriptor.
     std::atomic<bool> has_open_dataset;
     /// The same for a C++ file stream.

@@ -98,6 +98,10 @@ TaskSynchronizer::Status TaskSynchronizer::poll_step() {
     slot_.must_run_callback = false;
     return Status::kMustRunCallback;
   }
+  if (slot_.must_flush_files) {
+    slot_.must_flush_files = false;
+    return Status::kMustFlushFiles;
+  }
   if (segment_.get_header().is_closed) {
     return Status::kClosed;
   }

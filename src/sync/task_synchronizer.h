@@ -17,6 +17,7 @@ class TaskSynchronizer {
     kReady,
     kClosed,           ///< The segment is no longer used.
     kMustRunCallback,  ///< Run the cut callback, send an EndCutCallbackRequest, and poll again.
+    kMustFlushFiles,   ///< Flush the files, send a ReportFlushedFilesRequest, and poll again.
     kMismatch          ///< Fail the task with `describe_mismatch`.
   };
 

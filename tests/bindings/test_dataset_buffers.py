@@ -224,11 +224,15 @@ def test_cut_holds_the_records_of_a_task_that_ended_its_step_earlier(cluster, jo
     assert jobs.get_states()["job"] == "paused"
 
 
+OPEN_DATASET = "import netCDF4, threading; log = netCDF4.Dataset('log', 'a')\n"
+
+
 @pytest.mark.parametrize("setup, statement, expected_state", [
-    ("import netCDF4; log = netCDF4.Dataset('log', 'a')", "log.createGroup(record)", "paused"),
+    (OPEN_DATASET, "log.createGroup(record)", "running"),
+    (OPEN_DATASET + SLEEPING_THREAD, "log.createGroup(record)", "paused"),
     ("import gzip; log = gzip.open('log.gz', 'at')", "print(record, file=log)", "paused"),
     ("log = open('log', 'a')", "print(record, file=log)", "running"),
-], ids=["netcdf", "gzip", "flushed"])
+], ids=["netcdf", "netcdf_beside_thread", "gzip", "flushed"])
 def test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records(cluster, jobs, setup, statement, expected_state):
     cluster.create(1, deadline="15s")
     if "netCDF4" in setup:
@@ -249,6 +253,9 @@ def test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records(cluster, j
     assert job["state"] == expected_state and job["untruncated_files"] == [path]
     if expected_state == "paused":
         assert f"could not close {path}" in job["reason"]
+    elif "netCDF4" in setup:
+        with netCDF4.Dataset(shutil.copy(path, jobs.directory / "copy.nc")) as dataset:
+            assert list(dataset.groups) == list("01234")
     else:
         assert (jobs.directory / "log").read_text().split() == list("01234")
 

@@ -45,8 +45,10 @@ def list_records(jobs):
     return [int(word) for word in (jobs.directory / "log").read_text().split()]
 
 
-@pytest.mark.parametrize("setup, step, is_replaced", [("", APPEND_RECORD, False), (OPEN_GZIP_FILE, "", True)])
-def test_checkpoint_replaces_only_a_process_that_has_a_file_open(cluster, jobs, setup, step, is_replaced):
+@pytest.mark.parametrize("setup, step, is_replaced", [
+    ("", APPEND_RECORD, False), ("log = open('log', 'a')", "", False), (OPEN_GZIP_FILE, "", True),
+])
+def test_checkpoint_replaces_only_a_process_that_has_an_unflushed_file(cluster, jobs, setup, step, is_replaced):
     cluster.create(1)
     jobs.start_job("job", "--tasks=1", setup=setup, step=step)
     process_id = get_process_id(cluster)
@@ -59,7 +61,7 @@ def test_checkpoint_replaces_only_a_process_that_has_a_file_open(cluster, jobs, 
 def test_checkpoint_names_the_file_of_a_process_that_it_must_not_replace(cluster, jobs, cause):
     cluster.create(1)
     (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
-    setup = "import physics; log = open('log', 'w+')" if cause == "truncation" else f"import physics; {OPEN_GZIP_FILE}"
+    setup = "import _pyio, physics; " + ("log = _pyio.open('log', 'w+')" if cause == "truncation" else OPEN_GZIP_FILE)
     jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
     process_id = get_process_id(cluster)
     if cause == "changed_program":
@@ -256,22 +258,17 @@ def test_tasks_that_are_killed_in_their_writes_leave_no_file_named(cluster, jobs
     assert sorted(list_records(jobs)) == sorted(80 * list(range(job["step_index"])))
 
 
-@pytest.mark.parametrize("setup, opening, earlier_names", [
-    ("log = None", "log = log or open('log', 'w')", ["log.floe-1"]),
-    ("exists('log') and os.rename('log', 'old'); log = open('log', 'w')", "", ["old"]),
-    ("os.system('rm -f log'); log = open('log', 'a')", "", []),
-    ("log = open('log', 'x')", "", []),
-], ids=["lazy", "rotated", "removed", "exclusive"])
-def test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log(cluster, jobs, setup, opening, earlier_names):
+def test_log_that_the_step_of_a_new_process_truncates_is_copied(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
-    jobs.start_job("job", "--tasks=1", setup=setup, step=f"global log\n{opening}\nprint(task.step_index, file=log)")
-    for _ in range(3):
-        jobs.wait_for_progress("job")
-        cluster.run("checkpoint")
+    step = "global log; log = log or open('log', 'w'); print(task.step_index, file=log)"
+    jobs.start_job("job", "--tasks=1", setup="log = None", step=step)
+    cluster.run("pause", "job")
+    cluster.run("resume", "job")
+    jobs.wait_for_progress("job")
     job = finish_job(cluster, jobs)
-    text = "".join((jobs.directory / name).read_text() for name in [*earlier_names, "log"])
+    text = "".join((jobs.directory / name).read_text() for name in ["log.floe-1", "log"])
     assert text.split() == [str(index) for index in range(job["step_index"] + 1)]
-    assert job["untruncated_files"] == ([str(jobs.directory / "log")] if earlier_names else [])
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
 
 
 def test_continued_file_has_its_header_once(cluster, jobs):

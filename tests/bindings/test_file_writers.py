@@ -137,10 +137,11 @@ def writers(request, installation, cluster, tmp_path):
 def test_checkpoints_erase_no_file_that_a_program_recreates(installation, cluster, tmp_path, compiled_programs):
     cluster.create(4, checkpoint_interval="off")
     commands = {way: f'exec "$FORTRAN" {way} "$0"' for way in ["replace", "rewound", "header"]}
+    commands["fort.10"] = 'exec "$FORTRAN" implicit -'
     commands |= {"readable": 'exec "$C" w+ "$0"', "removed": 'rm -f "$0"; exec "$C" w+ "$0"'}
     ways = {name: (command, read_text) for name, command in commands.items()}
     writers = Writers(installation, cluster, tmp_path, compiled_programs, ways)
-    assert sorted(cluster.run_json("checkpoint")["unsynced_files"]) == sorted(str(tmp_path / name) for name in ways)
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
     writers.finish_and_check()
 
 
@@ -148,9 +149,8 @@ def test_records_that_a_unit_of_a_later_step_erases_are_copied(installation, clu
     cluster.create(4, checkpoint_interval="off")
     ways = {"fort.10": ('exec "$FORTRAN" implicit -', read_text)}
     writers = Writers(installation, cluster, tmp_path, compiled_programs, ways)
-    for _ in range(2):
-        cluster.run("checkpoint")
-        writers.wait_for_steps(3)
+    cluster.run("detach", 3)
+    writers.wait_for_steps(3)
     (tmp_path / "done").touch()
     job = cluster.run_json("wait", "fort.10")
     assert job["untruncated_files"] == [str(tmp_path / "fort.10")]

@@ -1,31 +1,118 @@
-"""A cut that replaces a task's process in order to close its files."""
+"""A checkpoint without a fault never changes what a program's files finally contain."""
 
+import gzip
 from pathlib import Path
 
+import netCDF4
 import pytest
 
+# The statements of the start, and those of each step. `open_log` takes a mode.
+LOG_PROGRAMS = {
+    "opened_in_a_step": ("log = None", "log = log or open_log('w')"),
+    "truncated_in_a_step": ("log = None", "log = log or open_log('w').close() or open_log('a')"),
+    "rotated": ("exists('log') and os.rename('log', 'log.old'); log = open_log('w')", ""),
+    "rotated_and_appended": ("exists('log') and os.rename('log', 'log.old'); log = open_log('a')", ""),
+    "deleted": ("exists('log') and os.remove('log'); log = open_log('w')", ""),
+    "exclusive": ("log = open_log('x')", ""),
+}
+LOG_OPENERS = {"plain": "open('log', mode)", "gzip": "gzip.open('log', mode + 't')"}
+ZARR_URL = 'f"file://{os.getcwd()}/history#mode=nczarr,file"'
+SLEEPING_THREAD = "threading.Thread(target=time.sleep, args=[1000], daemon=True).start()"
 
-def expect_failure(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
-
-@expect_failure("K9: the first checkpoint splits a log that each process truncates in its first step")
-def test_checkpoint_keeps_a_log_that_is_opened_inside_a_step(cluster, jobs):
-    cluster.create(1)
-    step = """
-        if not logs:
-            logs.append(open("log", "w"))
-        print(task.step_index, file=logs[0])
-    """
-    jobs.start_job("job", "--tasks=1", setup="logs = []", step=step)
-    cluster.run("checkpoint")
-    jobs.wait_for_progress("job")
+def run_with_checkpoints(cluster, jobs):
+    """Returns the number of steps, and the files that the checkpoints have named."""
+    named_files = []
+    for _ in range(2):
+        named_files += cluster.run_json("checkpoint")["unsynced_files"]
+        jobs.wait_for_progress("job")
     jobs.create_files("job.done")
-    cluster.run("wait", "job")
-    assert (jobs.directory / "log").read_text().split()[0] == "0"
+    return cluster.run_json("wait", "job")["step_index"] + 1, named_files
 
 
-@expect_failure("K9: a checkpoint waits 10 s for a thread that outlives floe_run_task")
+@pytest.mark.parametrize("opener", LOG_OPENERS)
+@pytest.mark.parametrize("program", LOG_PROGRAMS)
+def test_checkpoint_splits_no_log(cluster, jobs, program, opener):
+    cluster.create(1)
+    start, step = LOG_PROGRAMS[program]
+    setup = f"import atexit, gzip\nopen_log = lambda mode: {LOG_OPENERS[opener]}\n{start}\n"
+    setup += "atexit.register(lambda: log and log.close())"
+    jobs.start_job("job", "--tasks=1", setup=setup, step=f"global log\n{step}\nprint(task.step_index, file=log)")
+    step_count, named_files = run_with_checkpoints(cluster, jobs)
+    contents = (jobs.directory / "log").read_bytes()
+    assert (contents if opener == "plain" else gzip.decompress(contents)).split() == [
+        b"%d" % index for index in range(step_count)
+    ]
+    assert named_files == ([] if opener == "plain" else [str(jobs.directory / "log")] * 2)
+
+
+@pytest.mark.parametrize("command", ['"$0" w raw && mv raw log', '"$0" stdout - | gzip > raw; gzip -d < raw >> log'])
+def test_checkpoint_keeps_a_file_that_a_wrapper_moves(installation, cluster, jobs, command):
+    cluster.create(1)
+    program = installation.compile_program(Path(__file__).parent / "file_writers" / "writer.c", "-lnetcdf")
+    options = ["--name=job", "--tasks=1", "--background", "--", "sh", "-c", command, program]
+    installation.run("env", f"--chdir={jobs.directory}", "floe", "--cluster", cluster.directory, "run", *options)
+    cluster.wait_for_step("job", 2)
+    for _ in range(2):
+        cluster.run("checkpoint")
+        jobs.wait_for_progress("job")
+    jobs.create_files("done")
+    step_count = cluster.run_json("wait", "job")["step_index"] + 1
+    assert (jobs.directory / "log").read_text().split() == [str(index) for index in range(step_count)]
+
+
+def test_checkpoint_repeats_neither_the_start_nor_the_exit(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import atexit
+        log = open("log", "a")
+        print("start", file=log)
+        atexit.register(print, "exit", file=log, flush=True)
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    step_count, named_files = run_with_checkpoints(cluster, jobs)
+    assert (jobs.directory / "log").read_text().split() == ["start", *map(str, range(step_count)), "exit"]
+    assert named_files == []
+
+
+@pytest.mark.parametrize("condition, is_named", [("True", True), ("log.tell() == 0", False)])
+def test_header_of_an_unflushed_log_is_not_repeated(cluster, jobs, condition, is_named):
+    cluster.create(1)
+    setup = f"log = open('log', 'ab', buffering=0); {condition} and log.write(b'%d\\n' % -os.getpid())"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="log.write(b'%d\\n' % task.step_index)")
+    step_count, named_files = run_with_checkpoints(cluster, jobs)
+    header, *records = map(int, (jobs.directory / "log").read_text().split())
+    assert header < 0 and records == list(range(step_count)) and bool(named_files) == is_named
+
+
+@pytest.mark.parametrize("thread", ["", SLEEPING_THREAD], ids=["flushed", "beside_thread"])
+@pytest.mark.parametrize("is_created_in_a_step", [False, True])
+@pytest.mark.parametrize("path, options", [
+    (ZARR_URL, ""), ("'history'", ""), ("'history'", "diskless=True, persist=True"),
+], ids=["zarr", "netcdf4", "diskless"])
+def test_checkpoint_erases_no_recreated_dataset(cluster, jobs, path, options, is_created_in_a_step, thread):
+    cluster.create(1)
+    file_format = "NETCDF3_CLASSIC" if options else "NETCDF4"
+    setup = f"""
+        import functools, netCDF4, threading
+        {thread}
+
+        @functools.cache
+        def get_variable():
+            global dataset
+            dataset = netCDF4.Dataset({path}, "w", format="{file_format}", {options})
+            return dataset.createVariable("steps", "i4", [dataset.createDimension("time", 10000).name], fill_value=-1)
+
+        {is_created_in_a_step} or get_variable()
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step="get_variable()[task.step_index] = task.step_index")
+    step_count, named_files = run_with_checkpoints(cluster, jobs)
+    history = jobs.directory / "history"
+    with netCDF4.Dataset(f"file://{history}#mode=nczarr,file" if history.is_dir() else history) as dataset:
+        assert dataset["steps"][:step_count].filled(-1).tolist() == list(range(step_count))
+    assert len(named_files) == (2 if thread else 0)
+
+
 def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jobs):
     cluster.create(1, deadline="8s")
     setup = """
@@ -35,6 +122,25 @@ def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jo
     """
     jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
     assert cluster.run_json("checkpoint", exit_code=None)["result"] == "completed"
+
+
+def test_cut_closes_the_copy_of_a_file_that_a_child_has(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        log = open("log", "a")
+        reader, writer = map(open, os.pipe(), "rw")
+        if os.fork() == 0:
+            writer.close()
+            log.writelines(reader)
+            log.close()
+            os._exit(0)
+        import atexit
+        atexit.register(lambda: (writer.close(), os.wait()))
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=writer, flush=True)")
+    cluster.run("freeze")
+    step_count = cluster.get_job("job")["step_index"]
+    assert (jobs.directory / "log").read_text().split() == [str(index) for index in range(step_count)]
 
 
 def test_cut_reports_a_fortran_file_that_could_not_be_written(installation, cluster, tmp_path):

@@ -124,13 +124,18 @@ class FileBuffers:
         stacks = sorted((_list_open_layers(reference()) for reference in self._files), key=len, reverse=True)
         return [layers[0] for layers in stacks if layers]
 
-    def flush_files(self) -> None:
+    def flush_files(self) -> set[int]:
+        """Returns the descriptors of the text files. Another library may hold data for a binary file."""
         self._update_files()
+        descriptors = set()
         for file in self._list_files():
             try:
                 file.flush()
+                if isinstance(file, io.TextIOWrapper):
+                    descriptors.add(file.fileno())
             except BrokenPipeError:
                 pass  # A filter of the output has exited.
             except ValueError:
                 if _list_open_layers(file):  # Otherwise another thread has closed it.
                     raise
+        return descriptors

@@ -61,6 +61,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],
     "floe_run_task": [c_int, c_void_p, c_void_p, StepProcedure],
     "floe_call_step_procedure": [c_int, c_void_p, StepProcedure],
+    "floe_set_flushed_descriptors": [None, c_void_p, c_size_t],
     "floe_fail_cut_callback": [None, c_void_p],
     "floe_should_yield": [c_int, c_void_p],
     "floe_should_save": [c_int, c_uint64],

@@ -98,9 +98,16 @@ class StepRunner:
     def __init__(self, step: Callable[[Task], Step]) -> None:
         self._step = step
         self._file_buffers = FileBuffers()
-        self._file_buffers.flush_files()  # The node recognizes a repeated header only before the first step.
+        self._flushed_descriptors: set[int] = set()
+        self._flush_files()  # The node recognizes a repeated header only before the first step.
         self.result: Optional[Step] = None
         self.exception: Optional[BaseException] = None
+
+    def _flush_files(self) -> None:
+        descriptors = self._file_buffers.flush_files()
+        if descriptors != self._flushed_descriptors:
+            self._flushed_descriptors = descriptors
+            library.floe_set_flushed_descriptors((ctypes.c_int * len(descriptors))(*descriptors), len(descriptors))
 
     def run_cut_callback(self, callback: Callable[[Task], object], task_address: int, _user_data: None) -> None:
         task = Task(task_address)
@@ -121,7 +128,7 @@ class StepRunner:
             if not isinstance(self.result, Step):
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
             flush_streams()
-            self._file_buffers.flush_files()
+            self._flush_files()
         except BaseException as exception:
             self.exception = exception
             return

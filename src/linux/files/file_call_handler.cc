@@ -10,7 +10,6 @@
 #include <cstdio>
 #include <fstream>
 
-#include "base/hash.h"
 #include "linux/disk/file_system_sync.h"
 #include "linux/files/call_changes.h"
 #include "linux/files/code_files.h"
@@ -21,9 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Kind = FileCall::Kind;
-
-constexpr size_t kMaxRememberedPathCount = 1024;
-constexpr uint64_t kMaxHeaderSize = 1 << 20;
 
 /// `directory` is the root for an absolute `name`. A link in /proc/self would lead to a file of the node, so such links
 /// fail with ELOOP.
@@ -51,57 +47,13 @@ bool is_same_file(const std::string& path, const struct statx& expected) {
 
 std::string get_own_link(const FileDescriptor& file) { return fmt::format("/proc/thread-self/fd/{}", file.get()); }
 
-bool is_python_process(pid_t thread_id) {
-  std::error_code error;
-  return fs::read_symlink(fmt::format("/proc/{}/exe", thread_id), error).filename().native().starts_with("python");
-}
-
-/// libgfortran assumes that a new descriptor is at offset 0, and truncates the file to the position that it has
-/// counted. It may be linked statically. Unlike C and C++ streams it sets O_CLOEXEC, but so does Python.
-bool may_be_fortran_open(const FileCall& call) {
-  return (call.flags & (O_CLOEXEC | O_APPEND)) == O_CLOEXEC && !is_python_process(call.thread_id);
-}
-
 }  // namespace
-
-bool has_mapping(const fs::path& process_directory, std::string_view text) {
-  std::ifstream mappings(process_directory / "maps");
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.find(text) != std::string::npos) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool may_buffer_records(const fs::path& path, const fs::path& link) {
-  constexpr auto kCompressedSuffixes = std::to_array<std::string_view>({".gz", ".bz2", ".xz", ".zst", ".zip"});
-  const int flags = read_descriptor_state(link).flags;
-  return std::ranges::count(kCompressedSuffixes, path.extension().native()) > 0 ||
-         ((flags & O_APPEND) == 0 &&
-          ((flags & O_ACCMODE) == O_RDWR || has_mapping(link.parent_path().parent_path(), "/libgfortran")));
-}
-
-void TaskFileState::add_event(FileEventKind kind, std::string path) {
-  const std::scoped_lock lock(mutex);
-  events.push_back({kind, std::move(path)});
-  has_events = true;
-}
-
-bool is_job_file(std::string_view path) {
-  constexpr auto kSystemDirectories = std::to_array<std::string_view>({"/dev/", "/proc/", "/sys/"});
-  constexpr auto kCacheDirectories = std::to_array<std::string_view>({"/__pycache__/", "/.cache/"});
-  return path.starts_with('/') && !path.ends_with(" (deleted)") &&
-         std::ranges::none_of(kSystemDirectories, [&](std::string_view prefix) { return path.starts_with(prefix); }) &&
-         std::ranges::none_of(kCacheDirectories, [&](std::string_view name) {
-           return path.find(name) != path.npos || path.ends_with(name.substr(0, name.size() - 1));
-         });
-}
 
 FileCallHandler::FileCallHandler(TaskCommand command, fs::path configured_directory, TaskFileState& state)
     : command_(std::move(command)),
       configured_directory_(std::move(configured_directory)),
       state_(state),
+      restart_tracker_(command_.files, state),
       bare_mount_points_(list_bare_mount_points(command_.files.mounts)) {}
 
 // A file that neither the node nor the caller can reach has been renamed or unmounted.
@@ -115,7 +67,7 @@ bool FileCallHandler::check_file_reachable(const std::string& path, const struct
   return false;
 }
 
-std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::string& link) {
+std::optional<ObservedFile> FileCallHandler::find_open_file(const std::string& link) {
   std::error_code error;
   std::string path = fs::read_symlink(link, error);
   struct statx status {};
@@ -128,10 +80,11 @@ std::optional<FileCallHandler::File> FileCallHandler::find_open_file(const std::
     state_.path_by_inode.clear();
   }
   state_.path_by_inode[status.stx_ino] = path;
-  return File{std::move(path), status.stx_mode, status.stx_size, compute_file_identity(status), status.stx_nlink};
+  return ObservedFile{std::move(path), status.stx_mode, status.stx_size, compute_file_identity(status),
+                      status.stx_nlink};
 }
 
-std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
+std::optional<ObservedFile> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
   const FileDescriptor directory(::open(path.directory.c_str(), O_PATH | O_CLOEXEC));
   // Another task may replace the file before its path has been read.
   FileDescriptor previous_file;
@@ -140,7 +93,7 @@ std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgume
       errno = ENOENT;
       return std::nullopt;
     }
-    if (std::optional<File> found = find_open_file(get_own_link(file))) {
+    if (std::optional<ObservedFile> found = find_open_file(get_own_link(file))) {
       return found;
     }
     previous_file = std::move(file);
@@ -157,7 +110,7 @@ std::optional<FileCallHandler::File> FileCallHandler::find_file(const PathArgume
   const bool is_valid = is_job_file(absent_path) && read_cached_status(get_own_link(parent), 0, status) &&
                         check_file_reachable(parent_path, status);
   errno = ENOENT;
-  return is_valid ? std::optional(File{std::move(absent_path)}) : std::nullopt;
+  return is_valid ? std::optional(ObservedFile{std::move(absent_path)}) : std::nullopt;
 }
 
 CallResult FileCallHandler::handle_call(const FileCall& call) {
@@ -175,13 +128,13 @@ CallResult FileCallHandler::handle_call(const FileCall& call) {
     handle_creation(call);
   } else if (call.kind != Kind::kOther) {
     const bool follows_link = call.kind != Kind::kRemove && (call.flags & AT_SYMLINK_NOFOLLOW) == 0;
-    const std::optional<File> file =
+    const std::optional<ObservedFile> file =
         call.descriptor < 0 ? find_file(call.path, follows_link)
                             : find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
     if (!file) {
       return {};
     }
-    if (call.kind == Kind::kWrite && match_repeated_lines(call, *file)) {
+    if (call.kind == Kind::kWrite && restart_tracker_.match_repeated_lines(call, *file)) {
       return {.byte_count = call.size};
     }
     if (call.kind == Kind::kRemove && S_ISDIR(file->mode) != ((call.flags & AT_REMOVEDIR) != 0)) {
@@ -200,14 +153,14 @@ CallResult FileCallHandler::handle_call(const FileCall& call) {
 
 void FileCallHandler::handle_creation(const FileCall& call) {
   const bool is_link = call.kind == Kind::kLink;
-  const std::optional<File> file = find_file(is_link ? call.new_path : call.path, false);
+  const std::optional<ObservedFile> file = find_file(is_link ? call.new_path : call.path, false);
   if (!file || file->mode != 0) {
     return;
   }
   if (const std::optional<FileChange> change =
           is_link ? describe_link(call, file->path)
                   : FileChange{.identity = compute_entry_identity(call.type, call.link_target)}) {
-    if (const std::optional<File> source = is_link ? find_file(call.path, false) : std::nullopt) {
+    if (const std::optional<ObservedFile> source = is_link ? find_file(call.path, false) : std::nullopt) {
       log_change(*source, {.flags = 0});
     }
     log_change(*file, *change);
@@ -221,7 +174,7 @@ void FileCallHandler::handle_asynchronous_setup(const FileCall& call) {
   }
   has_asynchronous_writes_ = true;
   for (const auto& [path, link] : list_writable_files({call.thread_id})) {
-    if (const std::optional<File> file = find_open_file(link); file && S_ISREG(file->mode)) {
+    if (const std::optional<ObservedFile> file = find_open_file(link); file && S_ISREG(file->mode)) {
       log_change(*file, describe_asynchronous_writes(read_descriptor_state(link).flags));
     }
   }
@@ -250,13 +203,19 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
     }
     return {};
   }
-  const std::optional<File> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0);
+  std::optional<ObservedFile> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0);
   if (!file && errno == ELOOP) {
     report_condition(FileEventKind::kOpened);
     const std::scoped_lock lock(state_.mutex);
     state_.output_opener_ids.insert(call.thread_id);
   }
   const bool is_exclusive = (call.flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
+  // The program creates the file in each start, which only the trial has made fail.
+  if (file && is_exclusive && restart_tracker_.is_left_by_trial(*file)) {
+    handle_write({.kind = Kind::kRemove}, *file);
+    ::unlink(file->path.c_str());
+    file = ObservedFile{file->path};
+  }
   if (!file || (file->mode == 0 ? (call.flags & O_CREAT) == 0 : !S_ISREG(file->mode) || is_exclusive)) {
     return {};
   }
@@ -270,24 +229,12 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
     generated_paths_.insert(file->path);
   }
   report_condition(FileEventKind::kOpened);
-  if (!state_.has_started) {
-    if (FileDescriptor result = handle_initial_open(call, *file)) {
-      log_open(call.flags & ~O_TRUNC, *file);
-      return {std::move(result)};
-    }
-  } else if ((call.flags & O_TRUNC) != 0) {
-    handle_step_truncation(*file);
-  } else if (file->mode == 0 && may_be_fortran_open(call)) {
-    note_step_file(file->path);
-  }
-  if (was_continuable(file->path)) {
-    reopened_paths_.insert(file->path);
-  }
-  log_open(call.flags, *file);
-  return {};
+  FileDescriptor continued = restart_tracker_.handle_open(call, *file);
+  log_open(continued ? call.flags & ~O_TRUNC : call.flags, *file);
+  return {std::move(continued)};
 }
 
-void FileCallHandler::log_open(int flags, const File& file) {
+void FileCallHandler::log_open(int flags, const ObservedFile& file) {
   if (file.mode == 0) {
     // A repeated step could not create the file exclusively again, so it is no marker.
     log_change(file, {.flags = (flags & O_EXCL) != 0 ? uint64_t{kHasChangedContents} : 0});
@@ -299,119 +246,9 @@ void FileCallHandler::log_open(int flags, const File& file) {
   }
 }
 
-// A cut replaces the process of a task that has a file open. The new process of `model > log` must not erase the log.
-FileDescriptor FileCallHandler::handle_initial_open(const FileCall& call, const File& file) {
-  InitialFile& initial = initial_files_[file.path];
-  const bool is_fortran_open = may_be_fortran_open(call);
-  const bool is_truncating = (call.flags & O_TRUNC) != 0;
-  const bool can_continue = (call.flags & O_ACCMODE) == O_WRONLY && !is_fortran_open;
-  if (file.mode == 0 && was_continuable(file.path) && !std::exchange(initial.has_lost_records, true)) {
-    state_.add_event(FileEventKind::kDamaged, file.path);
-  }
-  const bool is_exclusive = (call.flags & O_EXCL) != 0 && can_continue;
-  if (initial.is_replaced || initial.has_lost_records || is_exclusive ||
-      (is_truncating && !can_continue && file.mode != 0)) {
-    mark_recreated(file.path);
-  } else if (file.mode == 0 && (is_fortran_open || (is_truncating && !can_continue))) {
-    const std::scoped_lock lock(state_.mutex);
-    state_.untested_paths.insert(file.path);
-  }
-  if (file.path.ends_with(".gz") && !is_python_process(call.thread_id) &&
-      has_mapping(fmt::format("/proc/{}", call.thread_id), "/libz.so")) {
-    const std::scoped_lock lock(state_.mutex);
-    state_.zlib_paths.insert(file.path);
-  }
-  initial.is_truncated |= is_truncating || initial.is_replaced;
-  if (!is_truncating || !has_earlier_records(file)) {
-    return {};
-  }
-  FileDescriptor continued(can_continue ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
-                                        : -1);
-  const off_t size = ::lseek(continued.get(), 0, SEEK_END);
-  if (size < 0) {
-    keep_earlier_records(file);
-    return {};
-  }
-  initial.continued_size = size;
-  return continued;
-}
-
-// A step that opens its file once in each process erases the records of the last one, and would do so at each cut.
-void FileCallHandler::handle_step_truncation(const File& file) {
-  initial_files_.erase(file.path);
-  if (has_earlier_records(file) && !reopened_paths_.contains(file.path)) {
-    keep_earlier_records(file);
-    mark_recreated(file.path);
-  }
-  note_step_file(file.path);
-}
-
-void FileCallHandler::note_step_file(const std::string& path) {
-  const std::scoped_lock lock(state_.mutex);
-  if (state_.step_truncated_paths.size() >= kMaxRememberedPathCount) {
-    state_.step_truncated_paths.clear();
-  }
-  state_.step_truncated_paths.insert(path);
-}
-
-bool FileCallHandler::was_continuable(const std::string& path) const {
-  return command_.files.is_resumed && std::ranges::binary_search(command_.files.continued_files, hash_bytes(path));
-}
-
-bool FileCallHandler::has_earlier_records(const File& file) const {
-  return file.size > 0 && was_continuable(file.path);
-}
-
-void FileCallHandler::keep_earlier_records(const File& file) {
-  state_.add_event(FileEventKind::kDamaged, file.path);
-  std::error_code error = std::make_error_code(std::errc::file_exists);
-  for (uint64_t number = 1; error == std::errc::file_exists; ++number) {
-    fs::copy_file(file.path, fmt::format("{}.floe-{}", file.path, number), error);
-  }
-  if (error) {
-    spdlog::warn("cannot copy {}, which a new process erases: {}", file.path, error.message());
-  }
-}
-
-bool FileCallHandler::match_repeated_lines(const FileCall& call, const File& file) {
-  const auto found = initial_files_.find(file.path);
-  if (state_.has_started || call.size == 0 || found == initial_files_.end()) {
-    return false;
-  }
-  InitialFile& initial = found->second;
-  const uint64_t offset = std::exchange(initial.repeated_size, initial.continued_size);
-  if (call.size > std::min(initial.continued_size - offset, kMaxHeaderSize)) {
-    return false;
-  }
-  const std::string bytes = read_written_bytes(call, 0, call.size).value_or("");
-  const FileDescriptor source(::open(file.path.c_str(), O_RDONLY | O_CLOEXEC));
-  const Result<std::string> present_bytes = read_file_range(source.get(), offset, call.size);
-  // A compressor's header must precede each of its members.
-  if (!bytes.ends_with('\n') || bytes.find('\0') != bytes.npos || !present_bytes || *present_bytes != bytes) {
-    return false;
-  }
-  initial.repeated_size = offset + call.size;
-  return true;
-}
-
-void FileCallHandler::mark_recreated(const std::string& path) {
-  const std::scoped_lock lock(state_.mutex);
-  state_.recreated_paths.insert(path);
-}
-
-void FileCallHandler::handle_write(const FileCall& call, const File& file) {
-  if (call.kind == Kind::kResize && call.size > INT64_MAX) {  // See report_rewound_units in floe.f90.
-    initial_files_[file.path].is_rewound = true;
-    return file.size == 0 ? mark_recreated(file.path) : void();
-  }
+void FileCallHandler::handle_write(const FileCall& call, const ObservedFile& file) {
   if (call.kind == Kind::kRemove) {
-    initial_files_.erase(file.path);
-    if (!state_.has_started) {
-      initial_files_[file.path].is_replaced = true;
-      if (has_earlier_records(file)) {
-        keep_earlier_records(file);
-      }
-    }
+    restart_tracker_.handle_removal(file);
     if (file.mode != 0) {
       const uint64_t flags = file.size > 0 ? uint64_t{kHasChangedContents} : 0;
       log_change(file, {.end_offset = UINT64_MAX, .is_removal = true, .flags = flags});
@@ -419,18 +256,8 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
     return;
   }
   if (call.kind == Kind::kResize) {
-    if (!state_.has_started && call.size <= file.size && initial_files_.contains(file.path) &&
-        (call.size == 0 || initial_files_[file.path].is_rewound)) {
-      mark_recreated(file.path);
-    }
-    // A Fortran unit that a step opens at its default position truncates the file after its first record.
-    if (state_.has_started && call.size < file.size / 2 && has_earlier_records(file) &&
-        !initial_files_.contains(file.path) && rewound_paths_.insert(file.path).second) {
-      keep_earlier_records(file);
-      mark_recreated(file.path);
-    }
-    if (call.size != file.size) {
-      update_initial_file(file, call.size, call.size < file.size);
+    restart_tracker_.handle_resize(call, file);
+    if (call.size != file.size && call.size <= INT64_MAX) {
       log_change(file,
                  {.offset = call.size, .end_offset = UINT64_MAX, .growth = call.size - std::min(call.size, file.size)});
     }
@@ -441,7 +268,7 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
     return;
   }
   ++state_.write_count;
-  update_initial_file(file, change->offset, false);
+  restart_tracker_.handle_write(call, file, change->offset);
   if (call.kind == Kind::kMap) {
     const std::scoped_lock lock(state_.mutex);
     state_.mapper_by_path[file.path] = call.thread_id;
@@ -449,41 +276,16 @@ void FileCallHandler::handle_write(const FileCall& call, const File& file) {
   log_change(file, *change);
 }
 
-void FileCallHandler::update_initial_file(const File& file, uint64_t offset, bool is_truncation) {
-  const auto found = initial_files_.find(file.path);
-  if (found == initial_files_.end()) {
-    return;
-  }
-  InitialFile& initial = found->second;
-  if (initial.is_rewound && state_.has_started && is_truncation) {
-    mark_recreated(file.path);
-  }
-  initial.is_rewound |= !state_.has_started && !is_truncation && offset == 0 && file.size > 0;
-  // A Fortran unit that is opened without POSITION='APPEND' truncates its file after its first record.
-  const bool is_rewound = is_truncation && offset < file.size / 2 && !initial.is_truncated && command_.files.is_resumed;
-  if (offset < initial.continued_size || is_rewound) {
-    state_.add_event(FileEventKind::kDamaged, file.path);
-    initial_files_.erase(found);
-  } else if (initial.is_truncated && state_.has_started && offset >= file.size &&
-             !std::exchange(initial.is_reported, true)) {
-    state_.add_event(FileEventKind::kContinuable, file.path);
-  }
-}
-
 void FileCallHandler::handle_rename(const FileCall& call) {
-  const std::optional<File> source = find_file(call.path, false);
-  const std::optional<File> target = find_file(call.new_path, false);
-  if (!source || !target || source->mode == 0 || is_declared_file(source->path) || is_declared_file(target->path) ||
-      ((call.flags & RENAME_NOREPLACE) != 0 && target->mode != 0)) {
+  const std::optional<ObservedFile> source = find_file(call.path, false);
+  const std::optional<ObservedFile> target = find_file(call.new_path, false);
+  if (!source || !target || source->mode == 0 || ((call.flags & RENAME_NOREPLACE) != 0 && target->mode != 0)) {
     return;
   }
-  if (const auto found = initial_files_.find(source->path);
-      found != initial_files_.end() && found->second.has_lost_records && target->size > 0) {
-    keep_earlier_records(*target);  // As in `model > raw && mv raw log`.
+  restart_tracker_.handle_rename(*source, *target);
+  if (!is_declared_file(source->path) && !is_declared_file(target->path)) {
+    log_changes(describe_rename(source->path, target->path, call.flags));
   }
-  initial_files_.erase(source->path);
-  initial_files_.erase(target->path);
-  log_changes(describe_rename(source->path, target->path, call.flags));
 }
 
 bool FileCallHandler::is_declared_file(const std::string& path) {
@@ -512,7 +314,7 @@ UndoLogWriter& FileCallHandler::get_log() {
   return *log_;
 }
 
-void FileCallHandler::log_change(const File& file, FileChange change) {
+void FileCallHandler::log_change(const ObservedFile& file, FileChange change) {
   change.path = file.path;
   change.previous_size = S_ISREG(file.mode) ? file.size : 0;
   change.identity = S_ISREG(file.mode) ? file.identity : change.identity;

@@ -166,26 +166,33 @@ std::vector<FileEvent> FileObserver::take_events() {
   return std::exchange(state_->events, {});
 }
 
-OpenFiles FileObserver::list_open_files() const {
-  OpenFiles files;
+OpenFiles FileObserver::list_open_files(const std::vector<std::string>& flushed_paths) const {
+  OpenFiles files{.is_restart_destructive = state_->has_destructive_start};
   const std::scoped_lock lock(state_->mutex);
+  files.start_change_count = state_->start_change_count;
+  files.created_paths.assign(state_->untested_paths.begin(), state_->untested_paths.end());
   for (const auto& [path, link] : list_writable_files({process_id_})) {
     struct statx status {};
     if (is_job_file(path) &&
         ::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) == 0 &&
         S_ISREG(status.stx_mode)) {
       const auto known = state_->path_by_inode.find(status.stx_ino);
-      files.paths.push_back(known != state_->path_by_inode.end() && known->second.ends_with(path) ? known->second
-                                                                                                  : path);
+      const std::string& name =
+          known != state_->path_by_inode.end() && known->second.ends_with(path) ? known->second : path;
       state_->written_files->add_path(path, true);
       if (state_->step_truncated_paths.erase(path) > 0) {
         state_->events.push_back({FileEventKind::kContinuable, path});
         state_->has_events = true;
       }
-      files.has_untested_file |= !is_resumed_ && state_->zlib_paths.contains(path);
       const bool is_recreated = state_->recreated_paths.contains(path);
-      files.is_restart_destructive |= is_recreated;
-      files.has_untested_file |= !is_recreated && state_->untested_paths.contains(path);
+      files.is_restart_destructive |= is_recreated || !state_->continuable_paths.contains(name);
+      files.needs_trial |=
+          state_->untested_paths.contains(path) || (is_first_process_ && state_->zlib_paths.contains(path));
+      if (std::ranges::count(flushed_paths, path) > 0) {
+        files.flushed_paths.push_back(name);
+        continue;
+      }
+      files.paths.push_back(name);
       files.are_all_recreated = is_recreated && (files.are_all_recreated || files.paths.size() == 1);
       files.may_have_buffers |= !is_recreated && may_buffer_records(path, link);
     }
@@ -197,7 +204,12 @@ OpenFiles FileObserver::list_open_files() const {
   });
   for (const auto& [path, thread_id] : state_->mapper_by_path) {
     files.paths.push_back(path);
+    files.is_restart_destructive |= state_->recreated_paths.contains(path) || !state_->continuable_paths.contains(path);
+    files.needs_trial |= state_->untested_paths.contains(path);
   }
+  // A wrapper script continues once the program has exited.
+  files.needs_trial |=
+      is_first_process_ && !files.paths.empty() && !has_mapping(fmt::format("/proc/{}", process_id_), "/libfloe.so");
   std::erase_if(state_->output_opener_ids, [](pid_t thread_id) { return !has_second_output_stream(thread_id); });
   if (!state_->output_opener_ids.empty()) {
     files.paths.emplace_back("/dev/stdout");

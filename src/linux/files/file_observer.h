@@ -30,13 +30,14 @@ class FileObserver {
   void mark_started() { state_->has_started = true; }
   uint64_t get_write_count() const { return state_->write_count; }
   std::vector<FileEvent> take_events();
-  OpenFiles list_open_files() const;
+  OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const;
 
  private:
-  explicit FileObserver(TaskCommand command) : command_(std::move(command)), is_resumed_(command_.files.is_resumed) {}
+  explicit FileObserver(TaskCommand command)
+      : command_(std::move(command)), is_first_process_(!command_.files.is_resumed && !command_.files.follows_trial) {}
 
   TaskCommand command_;
-  const bool is_resumed_;
+  const bool is_first_process_;
   const std::shared_ptr<TaskFileState> state_ = std::make_shared<TaskFileState>();
   /// The process sends its listener from the first to the second.
   FileDescriptor child_socket_;

@@ -135,7 +135,9 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   void set_file_version(FileVersion version) override { files_->set_file_version(version); }
   void mark_started() override { files_->mark_started(); }
   std::vector<FileEvent> take_file_events() override { return files_->take_events(); }
-  OpenFiles list_open_files() const override { return files_->list_open_files(); }
+  OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const override {
+    return files_->list_open_files(flushed_paths);
+  }
   uint64_t get_file_write_count() const override { return files_->get_write_count(); }
   void kill() override {
     if (!family_->is_killed() && !family_->is_empty()) {

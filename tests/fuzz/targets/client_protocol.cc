@@ -52,7 +52,8 @@ std::vector<Packet> make_samples() {
       WatchJobRequestT{.name = sim::RingJob::kName, .cursor = 1, .include_output = true, .wait_seconds = 1},
       JoinGroupRequestT{.token = token},
       JoinGroupRequestT{.token = token, .has_neighbors = true, .neighbors = {1}, .has_cut_callback = true},
-      DrainOutputRequestT{.token = token}, EndCutCallbackRequestT{.token = token}, EndTaskRequestT{.token = token});
+      DrainOutputRequestT{.token = token}, EndCutCallbackRequestT{.token = token}, EndTaskRequestT{.token = token},
+      ReportFlushedFilesRequestT{.token = token});
 }
 
 const std::vector<Packet>& get_samples() {
