@@ -51,6 +51,11 @@ CASES = {
     "exchanges": Case(8, "array", "2048 1 3", 500),
     "tiles": Case(16, "tiles", "4096 4 1", 1000),
     "tiles-multicore": Case(4, "tiles", "4096 4 3", 300, tasks_per_node=4, is_confined=True),
+    "layers": Case(8, "layered", "substeps=0", 60, is_confined=True),
+    "layers-multicore": Case(2, "layered", "substeps=0", 60, tasks_per_node=4, is_confined=True),
+    "layers-unaligned": Case(8, "layered", "substeps=0 columns=360 rows=250", 10, is_confined=True),
+    "substeps": Case(8, "layered", "substeps=50", 40, is_confined=True),
+    "substeps-multicore": Case(2, "layered", "substeps=50", 40, tasks_per_node=4, is_confined=True),
     "array-blocks": Case(4, "array", "4096 2 1", 100),
 }
 # These have no MPI version: they are compared with Floe without prediction.
@@ -113,6 +118,8 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
     """Returns the steps per second of Floe and of MPI."""
     program = "blocks" if case.method in ("array", "tiles") else "solver"
     program_arguments: list[Argument] = [case.method, *case.problem.split(), case.step_count]
+    if case.method == "layered":
+        program, program_arguments = "layered", [*case.problem.split(), f"steps={case.step_count}"]
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, case, arguments)
         if case.method == "ocean":
