@@ -129,11 +129,11 @@ void LinkChannel::write() {
   if (is_flushed && *is_flushed) {
     size_t size = std::min({is_resuming_ ? 0 : outgoing_.get_unsent_size(), writing_.throttle.get_quantum(),
                             lane_ == Lane::kControl ? kMaxControlSegmentSize : kMaxSegmentSize});
-    if (size > 0 && acquire_bandwidth(writing_, TlsConnection::get_wire_size(sizeof(SegmentHeader) + size))) {
+    if (size > 0 && acquire_bandwidth(writing_, tls::get_wire_size(sizeof(SegmentHeader) + size))) {
       write_segment(size, StreamFault::kNone);
       write_probe_if_due();
     } else if (is_acknowledgement_due_) {
-      writing_.throttle.charge(context_.loop.now(), TlsConnection::get_wire_size(sizeof(SegmentHeader)));
+      writing_.throttle.charge(context_.loop.now(), tls::get_wire_size(sizeof(SegmentHeader)));
       write_segment(0, StreamFault::kNone);
     }
     is_flushed = connection_->flush();

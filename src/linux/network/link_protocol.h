@@ -3,6 +3,8 @@
 //   connection = Hello, kHelloConfirmation (only from the dialer), then any number of (SegmentHeader, `size` bytes of
 //   the stream) stream     = any number of (PacketPrefix, header, payload)
 //
+// The segments are in the records of tls/record_cipher.h, under keys from the exporter of the TLS session.
+//
 // The stream outlives connections, and its sequence numbers count bytes. Segments cut it anywhere, so an
 // acknowledgement never waits for the end of a large packet, and a new connection resumes in the middle of one.
 #pragma once

@@ -5,21 +5,21 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 namespace floe {
 namespace {
 
-constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr size_t kRecordOverhead = 22;  // A 5-byte header, the content type and a 16-byte tag.
-/// RFC 8446, section 5.5, limits AES-GCM to about 2^24.5 full records a key, and OpenSSL does not enforce it.
-constexpr uint64_t kKeyUpdateInterval = uint64_t{1} << 30;
+/// A segment, a path probe and an open record fit. Only the pages that are used take memory.
+constexpr size_t kMinOutputCapacity = size_t{304} << 10;
+/// A connection keeps its buffer while its socket is full, so a busy thread needs several.
+constexpr size_t kMaxSpareOutputCount = 4;
 
-struct ThreadBuffers {
-  std::unique_ptr<std::byte[]> input = std::make_unique_for_overwrite<std::byte[]>(TlsConnection::kMaxReceiveSize);
-  std::string partial_record;
-  std::string spare_output;  ///< Lent to the connection that is writing.
-};
-thread_local ThreadBuffers thread_buffers;
+std::byte* get_thread_input() {
+  thread_local const auto input =
+      std::make_unique_for_overwrite<std::byte[]>(tls::kMaxRecordSize + TlsConnection::kMaxReceiveSize);
+  return input.get();
+}
 
 Error make_transport_error() { return {ErrorCode::kDisconnected, std::system_category().message(errno)}; }
 
@@ -82,10 +82,6 @@ void refuse_revoked_nodes(SSL_CTX& context, RevocationList& revoked_nodes) {
   SSL_CTX_set_cert_verify_callback(&context, verify, &revoked_nodes);
 }
 
-size_t TlsConnection::get_wire_size(size_t plaintext_size) {
-  return plaintext_size + (plaintext_size + kRecordSize - 1) / kRecordSize * kRecordOverhead;
-}
-
 const BIO_METHOD* TlsConnection::get_bio_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "floe link");
@@ -95,7 +91,9 @@ const BIO_METHOD* TlsConnection::get_bio_method() {
           ->supply_ciphertext(std::as_writable_bytes(std::span(data, size)));
     });
     BIO_meth_set_write(created, [](BIO* bio, const char* data, int size) {
-      static_cast<TlsConnection*>(BIO_get_data(bio))->collect_ciphertext(std::string_view(data, size));
+      auto* const connection = static_cast<TlsConnection*>(BIO_get_data(bio));
+      std::memcpy(connection->reserve_output(size), data, size);
+      connection->output_size_ += size;
       return size;
     });
     BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
@@ -115,24 +113,30 @@ TlsConnection::TlsConnection(SSL_CTX& context, TcpSocket socket, Role role)
 }
 
 int TlsConnection::supply_ciphertext(std::span<std::byte> destination) {
-  size_t size = 0;
-  if (is_batching_) {
-    size = std::min(destination.size(), input_.size());
-    std::copy_n(input_.data(), size, destination.data());
-    input_ = input_.subspan(size);
-  } else if (const auto received = receive_into(destination)) {
-    size = *received;
-  } else {
-    error_ = received.error();
+  const Result<size_t> size = receive_into(destination);
+  if (!size) {
+    error_ = size.error();
   }
-  return size > 0 ? static_cast<int>(size) : -1;
+  return size && *size > 0 ? static_cast<int>(*size) : -1;
 }
 
-void TlsConnection::collect_ciphertext(std::string_view ciphertext) {
-  if (output_.empty()) {
-    output_.swap(thread_buffers.spare_output);
+std::vector<TlsConnection::OutputBuffer>& TlsConnection::get_spare_outputs() {
+  thread_local std::vector<OutputBuffer> buffers;
+  return buffers;
+}
+
+std::byte* TlsConnection::reserve_output(size_t size) {
+  if (std::vector<OutputBuffer>& spares = get_spare_outputs(); !output_.bytes && !spares.empty()) {
+    output_ = std::move(spares.back());
+    spares.pop_back();
   }
-  output_.append(ciphertext);
+  if (const size_t used_size = output_size_ + tls::kMaxRecordSize; used_size + size > output_.capacity) {
+    const size_t capacity = std::max(kMinOutputCapacity, used_size + size + output_.capacity);
+    OutputBuffer larger{std::make_unique_for_overwrite<std::byte[]>(capacity), capacity};
+    std::copy_n(output_.bytes.get(), std::min(used_size, output_.capacity), larger.bytes.get());
+    output_ = std::move(larger);
+  }
+  return output_.bytes.get() + output_size_;
 }
 
 Result<> TlsConnection::check_ssl_result(int result) {
@@ -166,7 +170,17 @@ Result<NodeId> TlsConnection::get_peer() const { return get_certificate_node(SSL
 
 void TlsConnection::start_batching(asio::io_context& context) {
   socket_ = TcpSocket(context, socket_.release());
-  is_batching_ = true;
+  constexpr std::string_view kLabel = "EXPORTER-floe-link-records";
+  std::array<tls::TrafficSecret, 2> secrets{};  // For what the dialer sends, and for what the acceptor sends.
+  const bool is_exported =
+      SSL_export_keying_material(ssl_.get(), reinterpret_cast<uint8_t*>(secrets.data()), sizeof(secrets), kLabel.data(),
+                                 kLabel.size(), nullptr, 0, 0) == 1;
+  FLOE_CHECK(is_exported, "{}", take_openssl_error());
+  const bool is_acceptor = SSL_is_server(ssl_.get()) == 1;
+  writer_.emplace(secrets[is_acceptor ? 1 : 0]);
+  reader_.emplace(secrets[is_acceptor ? 0 : 1]);
+  OPENSSL_cleanse(secrets.data(), sizeof(secrets));
+  ssl_.reset();
 }
 
 size_t TlsConnection::get_available_size() {
@@ -186,23 +200,24 @@ Result<size_t> TlsConnection::receive_into(std::span<std::byte> destination) {
 }
 
 Result<size_t> TlsConnection::receive(size_t max_size) {
-  const std::span buffer(thread_buffers.input.get(), std::min(max_size, kMaxReceiveSize));
-  auto size = receive_into(buffer);
-  input_ = buffer.first(size ? *size : 0);
-  ERR_clear_error();
-  return size;
+  std::byte* const start = get_thread_input() + tls::kMaxRecordSize;
+  const Result<size_t> size = receive_into({start, std::min(max_size, kMaxReceiveSize)});
+  FLOE_RETURN_IF_ERROR(size);
+  input_ = {start - partial_input_.size(), start + *size};
+  std::ranges::copy(std::exchange(partial_input_, {}), input_.data());
+  return *size;
 }
 
 Result<size_t> TlsConnection::read(std::span<std::byte> destination) {
-  if (is_batching_ && input_.empty() && SSL_pending(ssl_.get()) == 0) {
-    return size_t{0};
+  if (reader_) {
+    Result<size_t> size = reader_->read(input_, destination);
+    if (size && *size == 0 && !input_.empty()) {
+      partial_input_.assign(input_.data(), input_.data() + input_.size());
+      input_ = {};
+    }
+    return size;
   }
-  // OpenSSL would free its buffer after every record, and the threads would contend for the heap's lock.
-  if (input_.size() > 3 * kRecordSize) {
-    SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
-  } else {
-    SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
-  }
+  ERR_clear_error();
   size_t size = 0;
   if (const int result = SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &size); result != 1) {
     FLOE_RETURN_IF_ERROR(check_ssl_result(result));
@@ -210,59 +225,38 @@ Result<size_t> TlsConnection::read(std::span<std::byte> destination) {
   return size;
 }
 
-void TlsConnection::encrypt(std::span<const std::byte> plaintext) {
-  size_under_current_key_ += plaintext.size();
-  if (size_under_current_key_ > kKeyUpdateInterval && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-    size_under_current_key_ = 0;
-  }
-  size_t size = 0;
-  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
+void TlsConnection::write(std::span<const std::byte> bytes) {
+  if (writer_) {
+    output_size_ += writer_->write(bytes, reserve_output(tls::get_wire_size(bytes.size())));
+  } else if (size_t size = 0; SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &size) != 1) {
     error_ = make_error(ErrorCode::kInvalidArgument, "TLS failed: {}", take_openssl_error());
   }
 }
 
-void TlsConnection::write(std::span<const std::byte> bytes) {
-  std::string& record = thread_buffers.partial_record;
-  while (!bytes.empty()) {
-    size_t size = bytes.size() / kRecordSize * kRecordSize;
-    if (record.empty() && size > 0) {
-      encrypt(bytes.first(size));
-    } else {
-      size = std::min(bytes.size(), kRecordSize - record.size());
-      record.append(reinterpret_cast<const char*>(bytes.data()), size);
-    }
-    if (record.size() == kRecordSize) {
-      encrypt(std::as_bytes(std::span(record)));
-      record.clear();
-    }
-    bytes = bytes.subspan(size);
-  }
-}
-
 Result<bool> TlsConnection::flush() {
-  if (std::string& record = thread_buffers.partial_record; !record.empty()) {
-    encrypt(std::as_bytes(std::span(record)));
-    record.clear();
-  }
   if (error_) {
     return *error_;
   }
-  if (output_.empty()) {
+  if (!output_.bytes) {
     return true;
   }
-  const std::string_view unsent = std::string_view(output_).substr(output_position_);
-  const ssize_t size = ::send(socket_.native_handle(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  if (writer_) {
+    output_size_ += writer_->end_record(output_.bytes.get() + output_size_);
+  }
+  const ssize_t size = ::send(socket_.native_handle(), output_.bytes.get() + output_position_,
+                              output_size_ - output_position_, MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
     return make_transport_error();
   }
   output_position_ += std::max<ssize_t>(size, 0);
-  if (output_position_ < output_.size()) {
+  if (output_position_ < output_size_) {
     return false;
   }
-  output_position_ = 0;
-  output_.clear();
-  output_.swap(thread_buffers.spare_output);
-  output_.shrink_to_fit();
+  output_position_ = output_size_ = 0;
+  OutputBuffer buffer = std::exchange(output_, {});
+  if (std::vector<OutputBuffer>& spares = get_spare_outputs(); spares.size() < kMaxSpareOutputCount) {
+    spares.push_back(std::move(buffer));
+  }
   return true;
 }
 

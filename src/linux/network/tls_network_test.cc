@@ -157,13 +157,17 @@ class TlsNetworkTest : public testing::Test {
     for (const auto part : parts) {
       connection->write(part);
       EXPECT_TRUE(*connection->flush());
+      if (part.data() == kHelloConfirmation.data()) {
+        Hello hello;
+        EXPECT_TRUE(wait_until([&] { return *connection->read(view_bytes(hello)) > 0; }));
+        connection->start_batching(loop.get_context());
+      }
     }
     return connection;
   }
 
   bool wait_until_closed(TlsConnection& connection) {
-    std::array<std::byte, 1024> discarded{};
-    return wait_until([&] { return !connection.read(discarded); });
+    return wait_until([&] { return !connection.receive(TlsConnection::kMaxReceiveSize); });
   }
 
   const std::string host = fmt::format("127.250.{}.{}", ::getpid() / 250 % 250, ::getpid() % 250 + 1);
@@ -284,6 +288,12 @@ TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
   SegmentHeader segment{.acknowledged_offset = 1};
   EXPECT_TRUE(wait_until_closed(*send_raw({view_bytes(hello), kHelloConfirmation, view_bytes(segment)})));
   EXPECT_TRUE(wait_for_error(0, 1, "malformed segment"));
+
+  const std::unique_ptr<TlsConnection> forger = send_raw({view_bytes(hello), kHelloConfirmation});
+  const std::array<uint8_t, 5 + 40> forged_record{23, 3, 3, 0, 40};
+  ASSERT_GT(::write(forger->get_socket().native_handle(), forged_record.data(), forged_record.size()), 0);
+  EXPECT_TRUE(wait_until_closed(*forger));
+  EXPECT_TRUE(wait_for_error(0, 1, "not authentic"));
 
   segment = {.size = sizeof(PacketPrefix)};
   PacketPrefix prefix{.payload_size = kMaxPacketPartSize + 1};
