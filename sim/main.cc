@@ -172,6 +172,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.limits.node_count, "The cluster size. Default: by seed, mostly 1 to 20")
       ->check(CLI::Range(1, 4096));
   app.add_option("--frames", options.limits.frame_count, "The memory limit of each node, in pages. Default: by seed");
+  app.add_option("--ranks", options.limits.rank_count, "The ranks of the MPI job. Default: by seed, mostly 0");
   app.add_option("--events", options.limits.event_kinds,
                  fmt::format("The kinds of events to draw from. Default: all of {}",
                              fmt::join(std::views::keys(floe::sim::get_event_kinds()), ", ")))

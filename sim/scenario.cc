@@ -169,6 +169,12 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   cluster.world.mapping.yield_delay = draw_one_of<Duration>(random, {20us, 10ms});
   // A cut of such a job waits for its exit as well as for its step, and fails if its deadline has no room for both.
   scenario.job.has_file = draw_chance(random, 0.5) && 3 * scenario.job.exit_delay < cluster.node.deadline;
+  scenario.mpi_job = {.rank_count = limits.rank_count.value_or(
+                          draw_chance(random, 0.12) ? draw_one_of<uint32_t>(random, {1, 3, 8}) : 0),
+                      .max_step_duration = draw_one_of<Duration>(random, {100ms, 400ms}),
+                      .start_duration = draw_one_of<Duration>(random, {0s, 700ms}),
+                      .invalid_save_probability = draw_one_of(random, {0.0, 0.2}),
+                      .exits_at_save = draw_chance(random, 0.3)};
   return scenario;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "sim/mpi_job.h"
 #include "sim/ring_job.h"
 #include "sim/workload.h"
 
@@ -67,6 +68,7 @@ struct Scenario {
   std::vector<WorkloadKind> workloads;
   WorkloadOptions workload;  ///< Without its pages.
   RingJobOptions job;        ///< No job runs if it has no tasks.
+  MpiJobOptions mpi_job;
   /// Events are drawn from these. A seed uses few kinds, so that it tries many combinations of each.
   std::vector<EventKind> event_kinds;
   size_t event_count = 0;
@@ -77,6 +79,8 @@ struct ScenarioLimits {
   std::optional<size_t> node_count;
   /// Overrides the drawn memory limit of each node, in pages.
   std::optional<uint64_t> frame_count;
+  /// Overrides the drawn ranks of the MPI job.
+  std::optional<uint32_t> rank_count;
   /// Empty: all kinds.
   std::vector<EventKind> event_kinds;
 };

@@ -31,7 +31,8 @@ Simulation::Simulation(Scenario scenario)
       faults_(cluster_, operator_, scenario_.expendable_nodes),
       power_(cluster_, operator_, faults_),
       job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()),
-      uneven_job_(cluster_, operator_) {}
+      uneven_job_(cluster_, operator_),
+      mpi_job_(cluster_, operator_, scenario_.mpi_job) {}
 
 uint64_t Simulation::run() {
   const VirtualTimeLog log(scheduler_);
@@ -79,6 +80,7 @@ void Simulation::set_up() {
     require_success(cluster_.run(operator_.call<wire::RegionT>(job_region)), "creating the job's region");
     require_success(cluster_.run(operator_.call<wire::JobSummaryT>(job_.make_request())), "running a job");
   }
+  mpi_job_.start();
   save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
   first_cut_ = get_last_cut(cluster_.get_record());
   start_clients();
@@ -252,8 +254,12 @@ void Simulation::run_long_outage() {
 void Simulation::recover() {
   faults_.heal();
   clients_->reset_progress();
+  mpi_job_.reset_progress();
   const uint64_t expected_step_count = job_.get_finished_step_count() + 2 * uint64_t{scenario_.job.task_count};
   recover_cluster(cluster_, operator_, [&] {
+    if (std::string stall = mpi_job_.describe_stall(); !stall.empty()) {
+      return stall;
+    }
     return job_.get_finished_step_count() < expected_step_count ? describe_job() : clients_->describe_stall();
   });
   faults_.record_recovery();
@@ -310,6 +316,8 @@ void Simulation::check_final_state() {
   job_.finish();
   MemoryOracle& memory = cluster_.get_memory_oracle();
   recover_cluster(cluster_, operator_, [&] { return scenario_.job.task_count > 0 ? describe_job() : ""; });
+  mpi_job_.finish();
+  recover_cluster(cluster_, operator_, [&] { return mpi_job_.describe_stall(); });
   const NodeId node = draw_element(random_, list_active_nodes(cluster_.get_record()));
   const Connection reader = require_success(cluster_.run(cluster_.attach(node)), "attaching");
   const std::optional<Instant> start = memory.begin_read(reader.generation);

@@ -53,6 +53,7 @@ class Simulation : public AsyncScope {
   PowerEvents power_;
   RingJob job_;
   UnevenJob uneven_job_;
+  MpiJob mpi_job_;
   wire::RegionT region_;
   CutId first_cut_ = kNoCut;
   /// Nodes that some request has asked to detach since the last recovery.

@@ -14,6 +14,7 @@
 #include "cli/node_command.h"
 #include "cli/region_commands.h"
 #include "cli/restore_command.h"
+#include "cli/slurm_allocation.h"
 #include "cli/status_command.h"
 #include "cli/tasks_command.h"
 #include "cli/top_command.h"
@@ -156,7 +157,8 @@ class CommandLine : public CommandParser {
 
   /// Adds a command that starts a job, with the options that `floe run` and `floe mpirun` share.
   CLI::App* add_run_command(const std::string& name, const std::string& description, decltype(&run_job) start_job) {
-    CLI::App* run = add_cluster_command(name, description, [this, start_job](const auto& cluster) {
+    CLI::App* run = add_cluster_command(name, description, [this, start_job](const auto& cluster) -> Result<Report> {
+      FLOE_RETURN_IF_ERROR(apply_slurm_allocation(cluster, run_.request));
       run_.is_json = is_json();
       run_.request.arguments = get_program_arguments();
       return start_job(cluster, run_);

@@ -146,6 +146,21 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
   return report;
 }
 
+/// Pauses the job, and fetches its remaining output. It may have ended instead.
+Result<wire::JobSummaryT> pause_watched_job(const ClusterDirectory& cluster, const std::string& name,
+                                            WatchOptions watch) {
+  const wire::ControlJobRequestT request{.name = name, .action = wire::JobAction::kPause};
+  const Result<wire::JobSummaryT> paused = ClusterClient(cluster).call<wire::JobSummaryT>(
+      request, {.activity = "pausing job " + name, .reply_timeout = kForever});
+  watch.should_stop = [](const wire::JobSummaryT& /*job*/) { return true; };
+  watch.retry_timeout = kRequestTimeout;
+  const Result<wire::JobSummaryT> job = watch_job(cluster, name, watch);
+  if (job && job->state == wire::JobState::kRunning && paused) {
+    return make_error(ErrorCode::kConflict, "job {} was paused, and another command has resumed it", name);
+  }
+  return paused || (job && has_ended(*job)) ? job : paused;
+}
+
 }  // namespace
 
 Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::string& name,
@@ -153,6 +168,7 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
   ClusterClient client(cluster);
   std::optional<uint64_t> job_id = options.attached_job_id;
   wire::WatchJobRequestT request{.name = name,
+                                 .cursor = options.first_cursor,
                                  .include_output = options.consume_output != nullptr,
                                  .is_attached = job_id.has_value(),
                                  .job_id = job_id.value_or(0)};
@@ -227,24 +243,37 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   }
   std::ostream& standard_output = options.is_json ? std::cerr : std::cout;
   uint64_t lost_byte_count = 0;
-  const auto check_reply = [&](const wire::WatchJobReplyT& reply) -> Result<> {
+  WatchOptions watch{.attached_job_id = started->id, .first_cursor = started->reader_cursor};
+  watch.consume_output = [&](const wire::OutputChunkT& chunk) {
+    print_chunk(chunk, standard_output);
+    lost_byte_count += chunk.is_stderr && !std::cerr ? chunk.text.size() : 0;
+  };
+  uint64_t cursor = watch.first_cursor;
+  watch.check_reply = [&](const wire::WatchJobReplyT& reply) -> Result<> {
+    cursor = reply.next_cursor;
     lost_byte_count += reply.dropped_byte_count;
     if (!standard_output) {
       return make_system_error("cannot write the output of job {}, which is not cancelled", request.name);
     }
     return Ok{};
   };
-  const Result<wire::JobSummaryT> job = watch_job(cluster, request.name,
-                                                  {.consume_output =
-                                                       [&](const auto& chunk) {
-                                                         print_chunk(chunk, standard_output);
-                                                         lost_byte_count +=
-                                                             chunk.is_stderr && !std::cerr ? chunk.text.size() : 0;
-                                                       },
-                                                   .check_reply = check_reply,
-                                                   .attached_job_id = started->id});
+  if (!request.allocation_id.empty()) {
+    catch_interrupts();
+  }
+  Result<wire::JobSummaryT> job = watch_job(cluster, request.name, watch);
+  if (!job && !check_interrupt()) {
+    clear_interrupt();
+    watch.first_cursor = cursor;
+    job = pause_watched_job(cluster, request.name, watch);
+  }
   if (!job) {
     return report_call_error(job.error());
+  }
+  if (job->state == wire::JobState::kPaused) {
+    Report report =
+        make_error_report(ExitCode::kFailure, describe_job(*job) + "; the same command in an allocation resumes it");
+    report.json = convert_to_json(*job);
+    return report;
   }
   Report report = report_job_end(cluster, *job);
   report.json["lost_output_bytes"] = lost_byte_count;

@@ -32,6 +32,8 @@ struct WatchOptions {
   std::function<bool(const wire::JobSummaryT&)> should_stop;
   /// The limit on each period in which nodes run but none answers, as during a restore.
   Duration retry_timeout = kForever;
+  /// The offset in the output from which to fetch.
+  uint64_t first_cursor = 0;
 };
 
 /// Follows a job until it is done, failed or interrupted, across restores and the loss of nodes. Fails if no node runs,

@@ -13,6 +13,17 @@
 
 namespace floe::cli {
 
+namespace {
+
+/// Such a job has its room already. Its home refuses the new request, or continues the job in a new allocation.
+bool has_unfinished_job(const ClusterDirectory& cluster, const std::string& name) {
+  const auto reply =
+      ClusterClient(cluster).call<wire::WatchJobReplyT>(wire::WatchJobRequestT{.name = name}, {.is_idempotent = true});
+  return reply && reply->job->state < wire::JobState::kDone;
+}
+
+}  // namespace
+
 Result<int> parse_save_signal(std::string_view name) {
   const std::string upper_name = absl::AsciiStrToUpper(std::string(name));
   for (int number = 1; number < SIGRTMIN; ++number) {
@@ -43,7 +54,9 @@ Result<Report> run_mpi_job(const ClusterDirectory& cluster, RunOptions options) 
       .rank_count = request.task_count,
       .nodes = request.nodes};
   const Result<> fit =
-      ClusterClient(cluster).call(check, {.activity = "checking that the saves fit", .is_idempotent = true});
+      has_unfinished_job(cluster, request.name)
+          ? Ok{}
+          : ClusterClient(cluster).call(check, {.activity = "checking that the saves fit", .is_idempotent = true});
   if (fit.has_error(ErrorCode::kNoSpace) || fit.has_error(ErrorCode::kInvalidArgument)) {
     return make_error(fit.error().code, "--state-size {} is refused, since {}", format_size(request.state_size),
                       fit.error().message);

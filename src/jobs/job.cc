@@ -307,6 +307,7 @@ void Job::fail_job(std::string reason) {
 }
 
 void Job::request_pause() {
+  clear_allocation_reason();
   if (std::exchange(record_.blocking_node, NodeId::kNone) != NodeId::kNone &&
       runtime_.next_state != JobState::kFailed) {
     record_.reason.clear();

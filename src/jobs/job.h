@@ -101,6 +101,11 @@ class Job : public AsyncScope {
   }
   void request_rebalance();
 
+  /// Whether `request` is this job's command in a later allocation, and no other allocation still runs the job.
+  bool can_continue_as(const wire::RunJobRequestT& request) const;
+  /// Resumes the job on the nodes of that request. Fails with kUnavailable if the caller must try again.
+  Result<> continue_in_allocation(wire::RunJobRequestT request);
+
   /// Unknown for a job that was loaded from a cut.
   const std::optional<TimePoint>& get_creation_time() const { return creation_time_; }
   /// Adds to `JobRecord.applied_request_ids`. With `supersedes_earlier`, the ids that are there become superseded.
@@ -228,6 +233,14 @@ class Job : public AsyncScope {
   // job_reader.cc: backpressure from the attached reader.
   bool is_output_blocked() const;
   void notify_if_output_unblocked();
+
+  // job_allocation.cc: jobs under a batch scheduler.
+  /// Pauses such a job unless its attached reader returns soon.
+  void pause_without_reader();
+  /// Undoes that.
+  void resume_with_reader();
+  /// Makes that pause final.
+  void clear_allocation_reason();
 
   // job_barrier.cc: rounds.
   void start_round();
@@ -380,6 +393,7 @@ class Job : public AsyncScope {
   uint32_t failed_hand_over_count_ = 0;
   bool is_reader_connected_ = false;
   Timer reader_timer_;
+  Timer allocation_timer_{clock_};
   Condition output_unblocked_;
   bool is_checkpoint_started_ = false;
   bool is_polling_program_ = false;

@@ -145,6 +145,10 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   co_await check_not_superseded(find_job(request.request->name), request.id);
   co_await check_accepting(request.request->name);
   co_await validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size());
+  if (Job* job = find_job(request.request->name); job != nullptr && job->can_continue_as(*request.request)) {
+    co_await job->continue_in_allocation(*request.request);
+    co_return co_await confirm_job(*job);
+  }
   std::vector<uint64_t> inherited_ids = list_inherited_request_ids(find_job(request.request->name));
   if (const Job* job = find_job(request.request->name); job == nullptr) {
     co_await make_room_for_job();
@@ -164,6 +168,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
 
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
   wire::JobSummaryT summary = summarize_for_user(job.get_record());
+  summary.reader_cursor = job.get_output().get_end_offset() - job.get_output().get_unread_size();
   Future<> pending_recording = job.record_state();
   const Result<> location = co_await job.record_location().as_result();
   const Result<> recording = co_await pending_recording.as_result();

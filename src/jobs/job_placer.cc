@@ -61,6 +61,9 @@ std::vector<NodeId> JobPlacer::list_destinations() const {
     return !std::ranges::binary_search(default_hosts, host) && std::ranges::count(named_nodes, host) == 0 &&
            std::ranges::count(current, host) == 0;
   });
+  if (!record_.request->allocation_id.empty()) {
+    current.clear();  // They may be the nodes of an earlier allocation.
+  }
   return select_destinations(current, {remove_excluded(task_hosts), remove_excluded(default_hosts), named_nodes});
 }
 
@@ -69,7 +72,7 @@ bool JobPlacer::has_new_destinations(const std::vector<NodeId>& destinations) co
     return !is_task_done(task) && !std::ranges::binary_search(destinations, task.node());
   };
   return std::ranges::any_of(record_.tasks, needs_node) ||
-         (record_.request->nodes.empty() &&
+         ((record_.request->nodes.empty() || !record_.request->allocation_id.empty()) &&
           !std::ranges::includes(record_.host_estimates, destinations, {}, &wire::HostEstimate::node));
 }
 

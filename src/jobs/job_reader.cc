@@ -16,6 +16,7 @@ constexpr Duration kReconnectTimeout = 10min;
 void Job::advance_reader(uint64_t cursor) {
   output_.set_reader_cursor(cursor);
   set_reader_connected(true);
+  resume_with_reader();
 }
 
 void Job::set_reader_connected(bool is_connected) {
@@ -27,6 +28,7 @@ void Job::set_reader_connected(bool is_connected) {
     reader_timer_.start(kReaderTimeout, [this] { set_reader_connected(false); });
   } else {
     reader_timer_.start(kReconnectTimeout, [this] { output_.set_reader_cursor(std::nullopt); });
+    pause_without_reader();
   }
   notify_if_output_unblocked();
 }

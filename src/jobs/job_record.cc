@@ -31,8 +31,8 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
     return make_error(ErrorCode::kInvalidArgument, "program '{}' must be an absolute path, with an argument 0",
                       request.program);
   }
-  std::vector<std::string_view> strings{request.program, request.working_directory, request.mount_point,
-                                        request.mpi_launcher, request.save_check};
+  std::vector<std::string_view> strings{request.program,      request.working_directory, request.mount_point,
+                                        request.mpi_launcher, request.save_check,        request.allocation_id};
   strings.insert(strings.end(), request.arguments.begin(), request.arguments.end());
   strings.insert(strings.end(), request.environment.begin(), request.environment.end());
   strings.insert(strings.end(), request.program_files.begin(), request.program_files.end());

@@ -5,6 +5,7 @@
 // the last completed save with the files of that save, and no process has to end for it.
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "jobs/job.h"
 #include "jobs/job_record.h"
 
@@ -72,6 +73,7 @@ void Job::end_save_attempt() {
   wire::SaveRecordT& saves = *record_.saves;
   saves.stop_outcome = std::exchange(saves.reported_outcome, SaveOutcome::kNone);
   if (saves.stop_outcome == SaveOutcome::kSaved) {
+    count_probe<"jobs.save_completed">();
     saves.has_saved = true;
     saves.saved_step_index = saves.rank_step_index;
     saves.failure.clear();
@@ -84,6 +86,7 @@ void Job::end_save_attempt() {
   save_retry_timer_.start(kSaveRetryDelay, [this] { advance_job(); });
   const bool have_ranks_ended = record_.request->replaces_processes;
   if (saves.stop_outcome == SaveOutcome::kFailed) {
+    count_probe<"jobs.save_failed">();
     spdlog::warn("{}", describe_failed_save());
     output_.append_notice(
         fmt::format("the save does not count, since {}; {}", saves.failure,
@@ -119,6 +122,7 @@ void Job::capture_saves(wire::JobRecordT& record) const {
   }
   wire::SaveRecordT& saves = *record.saves;
   if (record.state == wire::JobState::kRunning && is_past_save() && !can_save_as_unstarted()) {
+    count_probe<"jobs.cut_holds_earlier_save">();
     saves.is_behind = get_stop_outcome() != SaveOutcome::kUnchanged;
     saves.rank_step_index = saves.saved_step_index;
   }

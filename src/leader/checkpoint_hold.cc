@@ -96,7 +96,8 @@ Future<bool> CheckpointHold::wait_for_jobs(std::vector<NodeId> nodes, Duration r
   record_replies(*replies);
   for (const wire::HoldJobsReplyT& reply : *replies) {
     if (!reply.save_failures.empty()) {
-      co_return Error{ErrorCode::kConflict, reply.save_failures.front()};
+      save_failure_ = reply.save_failures.front();
+      co_return true;
     }
   }
   if (!unheld_since_.empty()) {

@@ -24,6 +24,8 @@ class CheckpointHold : public AsyncScope {
   const std::string& get_obstacle() const { return obstacle_; }
   /// Whether that is a node, and not a job.
   bool is_awaiting_node() const { return contact_ != Contact::kConfirmed; }
+  /// If not empty, `advance_hold` has returned true because an MPI job did not save, and the checkpoint must fail.
+  const std::string& get_save_failure() const { return save_failure_; }
 
  private:
   enum class Contact : uint8_t { kUnknown, kConfirmed, kFailed };
@@ -36,6 +38,7 @@ class CheckpointHold : public AsyncScope {
   StopController& stops_;
   Contact contact_ = Contact::kUnknown;
   std::string obstacle_;
+  std::string save_failure_;
   /// From the last replies.
   std::vector<wire::JobTimingT> timings_;
   /// The jobs in the hold's scope that have not stopped, and since when.

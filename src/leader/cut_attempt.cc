@@ -386,8 +386,9 @@ Future<> CutAttempt::hold_jobs_for_checkpoint() {
     const Duration time_limit = std::max<Duration>(get_time_limit(), 0s);
     const bool is_held = co_await hold.advance_hold(time_limit);
     if (is_held) {
+      const std::string save_failure = hold.get_save_failure();
       hold_.reset();
-      co_return Ok{};
+      co_return save_failure.empty() ? Result<>(Ok{}) : Error{ErrorCode::kConflict, save_failure};
     }
     phase_ = hold.is_awaiting_node() ? "contacting the nodes" : "waiting for a step boundary";
     const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {

@@ -67,7 +67,7 @@ Result<Subprocess> Subprocess::start(const Options& options) {
   return Subprocess(process_id);
 }
 
-Result<std::string> Subprocess::read_output(Options options) {
+Result<std::string> Subprocess::read_output(Options options, size_t max_size) {
   auto pipe = create_pipe();
   FLOE_RETURN_IF_ERROR(pipe);
   options.output_descriptor = pipe->write_end.get();
@@ -78,7 +78,7 @@ Result<std::string> Subprocess::read_output(Options options) {
   std::array<char, 4096> buffer{};
   for (ssize_t count = 0;
        (count = TEMP_FAILURE_RETRY(::read(pipe->read_end.get(), buffer.data(), buffer.size()))) > 0;) {
-    output.append(buffer.data(), std::min<size_t>(count, buffer.size() - output.size()));
+    output.append(buffer.data(), std::min<size_t>(count, max_size - output.size()));
   }
   if (const int status = child->wait_for_status(); status != 0) {
     return Error{ErrorCode::kSystem, describe_status(status)};

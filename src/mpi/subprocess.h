@@ -33,8 +33,8 @@ class Subprocess {
   };
 
   static Result<Subprocess> start(const Options& options);
-  /// Runs the child until it exits, and returns the first 4 KiB of its stdout. Fails unless its status is 0.
-  static Result<std::string> read_output(Options options);
+  /// Runs the child until it exits, and returns the first `max_size` bytes of its stdout. Fails unless its status is 0.
+  static Result<std::string> read_output(Options options, size_t max_size = 4096);
 
   pid_t get_process_id() const { return process_id_; }
   /// Returns the status of `waitpid` once the child has exited.

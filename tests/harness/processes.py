@@ -13,6 +13,7 @@ Argument = Union[str, int, Path]
 Value = TypeVar("Value")
 
 COMMAND_TIMEOUT_SECONDS = 300.0
+EXCLUDED_VARIABLES = ("FLOE_CLUSTER", "FLOE_SOCKET", "SLURM_JOB_ID")
 
 
 class CommandError(AssertionError):
@@ -37,7 +38,7 @@ def get_program(name: str) -> Path:
 
 def make_environment(overrides: Optional[Mapping[str, str]] = None) -> dict[str, str]:
     """Returns this process's environment with `overrides`, and without a reference to the user's own cluster."""
-    inherited = {name: value for name, value in os.environ.items() if name not in ("FLOE_CLUSTER", "FLOE_SOCKET")}
+    inherited = {name: value for name, value in os.environ.items() if name not in EXCLUDED_VARIABLES}
     return {**inherited, **(overrides or {})}
 
 

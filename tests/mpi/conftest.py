@@ -69,14 +69,11 @@ class RingJob:
 
     def finish(self):
         """Ends the job, checks its result and its history, and returns its output."""
-        temporary_path = self.directory / "last_step.new"
-        step_count = self.get_status()["step_index"] + 20_000
-        temporary_path.write_text(str(step_count))
-        temporary_path.rename(self.directory / "last_step")
+        self.set_file("stop")
         self.cluster.run("wait", "ring")
         output = self.cluster.run_json("logs", "ring")
-        expected_result = compute_ring_result(self.rank_count, step_count, self.mode != "drift")
-        assert output["stdout"].endswith(f"result {expected_result}\n")
+        step_count, result = map(int, re.search(r"result (\d+) (\d+)\n$", output["stdout"]).groups())
+        assert result == compute_ring_result(self.rank_count, step_count, self.mode != "drift")
         assert (self.directory / "history").read_text().split() == list(map(str, range(step_count)))
         assert output["untruncated_files"] == []
         return output

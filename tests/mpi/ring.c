@@ -1,7 +1,7 @@
 /* An MPI program whose ranks pass values round a ring. Its result depends on every step of every rank.
 
    Usage: ring DIRECTORY BYTES [drift|shared|signal]. The files of DIRECTORY control it:
-     last_step  It ends after this step. Until the file exists it runs on, at about 1,000 steps a second.
+     stop       It ends after this step. Until then it runs at about 1,000 steps a second.
      invalid    The last rank passes is_valid = 0.        large  Rank 0 saves twice BYTES more.
      hang       The last rank waits inside its save.      crash  The last rank exits with status 7.
      hold       No rank begins another step.              skew   With `signal`, the last rank saves another step.
@@ -105,16 +105,6 @@ static void save_if_asked(struct State state) {
   fflush(events);
 }
 
-static uint64_t read_last_step(void) {
-  uint64_t step = UINT64_MAX;
-  FILE* file = fopen("last_step", "r");
-  if (file != NULL) {
-    REQUIRE(fscanf(file, "%" SCNu64, &step) == 1);
-    fclose(file);
-  }
-  return step;
-}
-
 int main(int argument_count, char** arguments) {
   MPI_Init(&argument_count, &arguments);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -154,7 +144,7 @@ int main(int argument_count, char** arguments) {
     while (rank == 0 && has_file("hold")) usleep(1000);
     if (rank == 0) {
       message[0] = state.value;
-      message[1] = read_last_step();
+      message[1] = has_file("stop") ? state.step + 1 : UINT64_MAX;
       fprintf(history, "%" PRIu64 "\n", state.step);
       if (state.step % 100 == 0) printf("step %" PRIu64 "\n", state.step);
     } else {
@@ -172,7 +162,7 @@ int main(int argument_count, char** arguments) {
   }
   uint64_t result = 0;
   MPI_Reduce(&state.value, &result, 1, MPI_UINT64_T, MPI_BXOR, 0, MPI_COMM_WORLD);
-  if (rank == 0) printf("result %" PRIu64 "\n", result);
+  if (rank == 0) printf("result %" PRIu64 " %" PRIu64 "\n", state.step, result);
   MPI_Finalize();
   return 0;
 }

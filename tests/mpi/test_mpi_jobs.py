@@ -163,6 +163,18 @@ def test_freeze_that_cuts_a_save_short_holds_the_earlier_one(cluster, ring, earl
     ring.finish()
 
 
+def test_periodic_checkpoints_continue_after_an_invalid_save(cluster, ring):
+    cluster.create(3, checkpoint_interval="1s")
+    ring.start(rank_bytes=4096)
+    wait_until(lambda: ring.get_saved_step() is not None, "the job's first save")
+    ring.set_file("invalid")
+    wait_until(lambda: [status for _, status in ring.list_events("save")].count(FLOE_INVALID_ARGUMENT) >= 3, "3 saves")
+    last_cut = cluster.get_status()["last_cut"]
+    ring.set_file("invalid", False)
+    wait_until(lambda: cluster.get_status()["last_cut"] > last_cut, "a checkpoint completes")
+    ring.finish()
+
+
 def test_detach_waits_for_a_valid_save(cluster, ring):
     cluster.create(4, checkpoint_interval="off")
     ring.start()
@@ -228,6 +240,6 @@ def test_ranks_get_the_arguments_and_the_environment(cluster):
 
 
 def test_program_runs_under_plain_mpirun(cluster, ring):
-    (ring.directory / "last_step").write_text("50")
+    ring.set_file("stop")
     assert "result" in cluster.run_program("mpirun", "-n", 2, ring.program, ring.directory, 64).stdout
     assert ring.list_events("save") == []

@@ -52,6 +52,7 @@ def test_python_program_has_each_record_once(cluster, tmp_path):
     )
     script = Path(__file__).with_name("counter.py")
     cluster.run("mpirun", "--name=model", "--ranks=3", "--state-size=1kB", "--background", "--", sys.executable, script)
+    wait_for_steps(cluster, 1)
     (tmp_path / "invalid").touch()
     cluster.run("checkpoint", exit_code=1)
     wait_until(lambda: cluster.run("logs", "model").stdout.count("passed is_valid = 0") == 3, "each rank has raised")

@@ -59,9 +59,10 @@ def test_save_of_different_steps_never_counts(cluster, ring):
 )
 def test_incomplete_save_never_counts(cluster, handler, reason):
     cluster.create(2, checkpoint_interval="off")
-    script = 'trap "$0" USR1; while :; do sleep 0.05; done'
+    script = 'trap "$0" USR1; echo ready; while :; do sleep 0.05; done'
     options = ["--name=model", "--ranks=2", "--state-size=1kB", "--save-signal=usr1", "--background"]
     cluster.run("mpirun", *options, "--", "sh", "-c", script, handler)
+    wait_until(lambda: "ready" in cluster.run("logs", "model").stdout, "the ranks run")
     assert reason in cluster.run_json("checkpoint", exit_code=1)["reason"]
     assert cluster.get_job("model")["saves"]["saved_step_index"] is None
 
