@@ -7,15 +7,18 @@ from pathlib import Path
 
 import pytest
 
-from harness import get_program
+from harness import get_program, wait_until
+from harness.mpi import IsolatedCluster
 
 RELIEF = Path("/usr/share/ferret-vis/data/etopo120.cdf")
 WINDS = RELIEF.with_name("coads_climatology.cdf")
+CLIMATOLOGY = RELIEF.with_name("levitus_climatology.cdf")
 
 
-def make_command(output_path, refinement, step_count):
+def make_command(output_path, refinement, step_count, level_count=0):
+    options = [f"--levels={level_count}", f"--climatology={CLIMATOLOGY}"] if level_count else []
     return [get_program("floe-ocean"), f"--relief={RELIEF}", f"--winds={WINDS}", f"--steps={step_count}",
-            f"--refine={refinement}", f"--output={output_path}"]
+            f"--refine={refinement}", f"--output={output_path}", *options]
 
 
 def parse_digest(output):
@@ -44,6 +47,48 @@ def test_job_equals_the_reference_after_cuts_and_a_detach(cluster, tmp_path, ref
     cluster.run("wait", "ocean")
     assert parse_digest(cluster.run("logs", "ocean").stdout) == expected_digest
     assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
+
+
+@pytest.mark.parametrize("task_count, refinement, run_options", [
+    (1, 1, []), (2, 2, []), (7, 1, ["--replace-processes"]), (12, 3, []),
+])
+def test_three_dimensional_job_equals_the_reference(cluster, tmp_path, task_count, refinement, run_options):
+    cluster.create(3)
+    command = make_command(tmp_path / "job.nc", refinement, 4, 5)
+    output = cluster.run("run", "--name=ocean", f"--tasks={task_count}", *run_options, "--", *command).stdout
+    assert parse_digest(output) == run_reference(tmp_path / "reference.nc", refinement, 4, 5)
+    assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
+
+
+def test_three_dimensional_job_survives_a_power_cut_two_lost_disks_a_detach_and_a_death(cluster, tmp_path):
+    step_count = 200
+    cluster.create(7, checkpoint_interval="1h", node_timeout="10s")
+    command = make_command(tmp_path / "job.nc", 1, step_count, 5)
+    cluster.run("run", "--name=ocean", "--tasks=7", "--no-balance", "--background", "--", *command)
+    cluster.wait_for_step("ocean", 5)
+    assert cluster.run_json("freeze", "--alarm")["redundancy"] == 2
+    cluster.cut_power()
+    cluster.wipe_disks(0, 4)
+    cluster.power_on()
+    cluster.wait_for_step("ocean", cluster.get_job("ocean")["step_index"] + 2)
+    cluster.run("detach", 6)
+    cluster.run("checkpoint")
+    cluster.wait_for_step("ocean", cluster.get_job("ocean")["step_index"] + 2)
+    generation = cluster.get_status()["generation"]
+    cluster.kill_nodes(5)
+    expected_digest = run_reference(tmp_path / "reference.nc", 1, step_count, 5)
+    wait_until(lambda: cluster.get_status()["generation"] > generation, "the cluster rolls back", timeout=120)
+    cluster.run("wait", "ocean")
+    assert parse_digest(cluster.run("logs", "ocean").stdout) == expected_digest
+    assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
+
+
+@pytest.mark.parametrize("rank_count, refinement", [(2, 1), (6, 2)])
+def test_mpi_twin_equals_the_reference(tmp_path, rank_count, refinement):
+    with IsolatedCluster(tmp_path) as namespace:
+        arguments = [get_program("mpi_baroclinic_ocean"), RELIEF, WINDS, CLIMATOLOGY, 5, refinement, 4]
+        output = namespace.run_program("mpirun.openmpi", "--bind-to", "none", "-n", rank_count, *arguments).stdout
+    assert parse_digest(output) == run_reference(tmp_path / "reference.nc", refinement, 4, 5)
 
 
 def test_freeze_flushes_one_time_level(cluster, tmp_path):

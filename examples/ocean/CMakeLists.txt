@@ -1,4 +1,5 @@
 add_subdirectory(model)
+add_subdirectory(baroclinic)
 add_subdirectory(io)
 
 # Only the program links libfloe: the unit tests define the C API themselves.

@@ -14,13 +14,13 @@ constexpr int kUsageExitCode = 2;
 
 /// CLI11's own conversion reads 010 as octal and wraps -1 around.
 template <typename Integer>
-Integer parse_integer(const std::string& option, const std::string& text, Integer min_value) {
+Integer parse_integer(const std::string& option, const std::string& text, Integer min_value,
+                      Integer max_value = std::numeric_limits<Integer>::max()) {
   Integer value = 0;
   const char* end = text.data() + text.size();
   if (const auto result = std::from_chars(text.data(), end, value);
-      result.ec != std::errc() || result.ptr != end || value < min_value) {
-    throw CLI::ValidationError(option, fmt::format("'{}' is not an integer from {} to {}", text, min_value,
-                                                   std::numeric_limits<Integer>::max()));
+      result.ec != std::errc() || result.ptr != end || value < min_value || value > max_value) {
+    throw CLI::ValidationError(option, fmt::format("'{}' is not an integer from {} to {}", text, min_value, max_value));
   }
   return value;
 }
@@ -41,6 +41,20 @@ void add_options(CLI::App& app, RunOptions& options) {
          "--refine", [&](const std::string& text) { options.refinement = parse_integer("--refine", text, 1); },
          "Divide each cell of the relief into K x K cells")
       ->type_name("K");
+  CLI::Option* const levels =
+      app.add_option_function<std::string>(
+             "--levels",
+             [&](const std::string& text) { options.level_count = parse_integer("--levels", text, 1, kMaxLevelCount); },
+             "Run the three-dimensional model, with N levels")
+          ->type_name("N");
+  levels->needs(app.add_option("--climatology", options.climatology.paths,
+                               "NetCDF temperature and salinity, such as Levitus; repeat it if each has its own file")
+                    ->expected(1, 2)
+                    ->needs(levels));
+  app.add_option("--temperature-variable", options.climatology.temperature_variable_name, "Name of the temperature")
+      ->needs(levels);
+  app.add_option("--salinity-variable", options.climatology.salinity_variable_name, "Name of the salinity")
+      ->needs(levels);
   app.add_option("--relief-variable", options.relief.variable_name, "Name of the relief variable");
   app.add_option("--relief-positive", options.relief.positive, "Direction in which the relief is positive")
       ->check(CLI::IsMember({"up", "down"}));
@@ -60,8 +74,9 @@ void validate_output_path(const RunOptions& options) {
   if (!output_path.has_filename() || output_path == get_picture_path(output_path)) {
     throw CLI::ValidationError("--output", fmt::format("'{}' is not a NetCDF file name", output_path.string()));
   }
-  for (const std::filesystem::path& input_path :
-       {options.relief.path, options.winds.paths.front(), options.winds.paths.back()}) {
+  std::vector<std::filesystem::path> input_paths = options.climatology.paths;
+  input_paths.insert(input_paths.end(), {options.relief.path, options.winds.paths.front(), options.winds.paths.back()});
+  for (const std::filesystem::path& input_path : input_paths) {
     for (const std::filesystem::path& path : {output_path, get_picture_path(output_path)}) {
       if (std::error_code error; std::filesystem::equivalent(path, input_path, error)) {
         throw CLI::ValidationError("--output", fmt::format("'{}' is an input file", path.string()));
@@ -71,7 +86,7 @@ void validate_output_path(const RunOptions& options) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  CLI::App app("A wind-driven shallow-water ocean model. Start it with `floe run`, or pass --reference.", "floe-ocean");
+  CLI::App app("A wind-driven ocean model. Start it with `floe run`, or pass --reference.", "floe-ocean");
   RunOptions options;
   bool is_reference = false;
   add_options(app, options);

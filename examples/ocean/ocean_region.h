@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/pages.h"
+#include "ocean/baroclinic/discretization.h"
 #include "ocean/model/sha256.h"
 #include "ocean/model/summary.h"
 
@@ -13,6 +14,7 @@ struct RegionHeader {
   double time_step;
   Grid relief_grid;
   Sha256 input_digest;
+  Discretization discretization;  ///< Only of the three-dimensional model.
 
   /// The time steps that one process of task 0 saw from start to end, waits included, and their total duration. Time
   /// without a process, such as a power cut, is therefore not counted. Task 0 writes these in every step, so they have
@@ -21,14 +23,14 @@ struct RegionHeader {
   double timed_seconds;
 };
 
-/// How many rows of its band a task had completed when it last yielded.
+/// How many rows of its own a task had completed when it last yielded.
 struct alignas(kPageSize) TaskProgress {
   int initialized_row_count;
   int summarized_row_count;
 };
 
-/// Addresses a job's region: the header and the model, then for a refined run its Summary and each TaskProgress. It
-/// copies what it needs of the header, so computing an address accesses no shared page.
+/// Addresses the region of a two-dimensional job: the header and the model, then for a refined run its Summary and each
+/// TaskProgress. It copies what it needs of the header, so computing an address accesses no shared page.
 class OceanRegion {
  public:
   static size_t get_byte_count(const Grid& relief_grid, int refinement, uint32_t task_count) {
@@ -45,7 +47,6 @@ class OceanRegion {
         refinement_(refinement),
         model_(header.grid, &header + 1) {}
 
-  RegionHeader& get_header() const { return *header_; }
   double get_time_step() const { return time_step_; }
   const ModelView& get_model() const { return model_; }
 

@@ -8,8 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "ocean/ocean_region.h"
-#include "ocean/run.h"
+#include "ocean/job_model.h"
 
 namespace floe::ocean {
 
@@ -34,33 +33,32 @@ class OceanTask {
   uint64_t get_output_step() const;
 
   StepResult create_region(const floe_task& task);
-  StepResult initialize_band(const floe_task& task);
-  StepResult advance_band(const floe_task& task);
-  StepResult summarize_band(const floe_task& task);
+  StepResult initialize_model(const floe_task& task);
+  StepResult advance_model(const floe_task& task);
+  StepResult summarize_model(const floe_task& task);
   StepResult write_results(const floe_task& task);
   StepResult delete_region(const floe_task& task);
 
-  /// Calls `process_row` for the rows of the task's band. A refined run yields between rows, and continues after the
+  /// Calls `process_row` for the task's rows. A run with a summary yields between rows, and continues after the
   /// count that it saved in `row_counter`.
-  StepResult process_band(const floe_task& task, int TaskProgress::*row_counter,
+  StepResult process_rows(const floe_task& task, int TaskProgress::*row_counter,
                           const std::function<Result<>(int row)>& process_row) const;
   /// A `size` of 0 opens the existing region.
   Result<RegionHeader*> open_header(const floe_task& task, size_t size) const;
-  /// Sets `region_` unless it is set.
+  /// Sets `header_` and `model_` unless they are set.
   Result<> open_region(const floe_task& task);
-  RowRange get_rows(const floe_task& task) const;
   /// Called by task 0 at the start of each step that follows a time step.
   void record_step_time();
 
   RunOptions options_;
   std::string region_name_;
   Console console_;
-  std::optional<OceanRegion> region_;
+  RegionHeader* header_ = nullptr;
+  std::unique_ptr<JobModel> model_;
   std::optional<std::chrono::steady_clock::time_point> step_start_time_;
 
   // Work that outlasts a yield, and that a new process repeats.
-  std::optional<Basin> basin_;
-  std::optional<Snapshot> snapshot_;
+  std::optional<Inputs> inputs_;
   std::future<Result<std::string>> written_digest_;
 };
 

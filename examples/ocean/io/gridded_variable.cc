@@ -90,6 +90,15 @@ Coordinate find_coordinate(const InputFile& file, const Dimension& dimension) {
   return {is_time ? DimensionKind::kTime : DimensionKind::kOther, nullptr};
 }
 
+/// Returns the one-dimensional variable that has the name of `dimension`, or null.
+const VariableInfo* find_named_coordinate(const InputFile& file, const Dimension& dimension) {
+  const auto found = std::ranges::find_if(file.get_variables(), [&](const VariableInfo& variable) {
+    return variable.name == dimension.name && variable.dimensions.size() == 1 &&
+           variable.dimensions.front().name == dimension.name;
+  });
+  return found == file.get_variables().end() ? nullptr : &*found;
+}
+
 /// Returns all of `variable` in degrees east or north.
 Result<std::vector<double>> read_degrees(const InputFile& file, const VariableInfo& variable) {
   const DegreeDirection direction = get_direction(file, variable);
@@ -167,16 +176,26 @@ Result<GriddedVariable> GriddedVariable::open(const InputFile& file, const Varia
   FLOE_RETURN_IF_ERROR(info);
   GriddedVariable variable(file, **info);
   variable.units_ = query.units.empty() ? variable.get_text_attribute("units") : query.units;
-  FLOE_RETURN_IF_ERROR(variable.load_dimensions());
+  FLOE_RETURN_IF_ERROR(variable.load_dimensions(query.has_levels));
   FLOE_RETURN_IF_ERROR(variable.check_grid());
   return variable;
+}
+
+Result<GriddedVariable> GriddedVariable::open_in_either(const std::vector<std::unique_ptr<InputFile>>& files,
+                                                        std::string_view option, const VariableQuery& query) {
+  const bool is_in_second_file = files.size() > 1 && is_in_file(*files.back(), query);
+  if (files.size() > 1 && is_in_second_file == is_in_file(*files.front(), query)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} of the {} files {} a variable for {}; exactly one must",
+                      is_in_second_file ? "both" : "neither", option, is_in_second_file ? "have" : "has", query.option);
+  }
+  return open(is_in_second_file ? *files.back() : *files.front(), query);
 }
 
 bool GriddedVariable::is_in_file(const InputFile& file, const VariableQuery& query) {
   return static_cast<bool>(find_variable(file, query));
 }
 
-Result<> GriddedVariable::load_dimensions() {
+Result<> GriddedVariable::load_dimensions(bool has_levels) {
   size_t record_length = 1;
   for (size_t position = 0; position < info_->dimensions.size(); ++position) {
     const Dimension& dimension = info_->dimensions[position];
@@ -196,6 +215,10 @@ Result<> GriddedVariable::load_dimensions() {
       (is_longitude ? longitude_position_ : latitude_position_) = position;
     } else if (coordinate.kind == DimensionKind::kTime && !time_position_) {
       time_position_ = position;
+    } else if (const VariableInfo* vertical = find_named_coordinate(*file_, dimension);
+               has_levels && !vertical_position_ && dimension.length > 1 && vertical != nullptr) {
+      vertical_position_ = position;
+      vertical_coordinate_ = vertical;
     } else if (dimension.length > 1) {
       return file_->make_file_error(
           "dimension {} of variable {} has length {} and no one-dimensional longitude, latitude or time coordinate "
@@ -206,6 +229,9 @@ Result<> GriddedVariable::load_dimensions() {
   if (!longitude_position_ || !latitude_position_) {
     return file_->make_file_error("variable {} has no {} dimension", get_name(),
                                   longitude_position_ ? "latitude" : "longitude");
+  }
+  if (has_levels && !vertical_position_) {
+    return file_->make_file_error("variable {} has no depth dimension with at least 2 levels", get_name());
   }
   return Ok{};
 }
@@ -254,21 +280,24 @@ Result<> GriddedVariable::check_auxiliary_coordinate(const VariableInfo& coordin
   return Ok{};
 }
 
-std::optional<double> GriddedVariable::find_unit_factor(std::span<const Unit> units) const {
-  const std::string spelling = normalize_units(units_);
+std::optional<double> find_unit_factor(std::string_view spelling, std::span<const Unit> units) {
+  const std::string normalized = normalize_units(spelling);
   for (const Unit& unit : units) {
-    if (absl::c_linear_search(unit.spellings, spelling)) {
+    if (absl::c_linear_search(unit.spellings, normalized)) {
       return unit.factor;
     }
   }
   return std::nullopt;
 }
 
-Result<std::vector<double>> GriddedVariable::read_record(size_t record_index) const {
+Result<std::vector<double>> GriddedVariable::read_record(size_t record_index, size_t level) const {
   std::vector<size_t> start(info_->dimensions.size(), 0);
   std::vector<size_t> count(info_->dimensions.size(), 1);
   for (const size_t position : {*longitude_position_, *latitude_position_}) {
     count[position] = info_->dimensions[position].length;
+  }
+  if (vertical_position_) {
+    start[*vertical_position_] = level;
   }
   if (time_position_) {
     start[*time_position_] = record_index;

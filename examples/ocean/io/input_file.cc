@@ -62,6 +62,16 @@ nc_type get_attribute_type(int file_id, const VariableInfo& variable, const std:
 
 }  // namespace
 
+Result<std::vector<std::unique_ptr<InputFile>>> InputFile::open_all(const std::vector<std::filesystem::path>& paths) {
+  std::vector<std::unique_ptr<InputFile>> files;
+  for (const std::filesystem::path& path : paths) {
+    Result<std::unique_ptr<InputFile>> file = open(path);
+    FLOE_RETURN_IF_ERROR(file);
+    files.push_back(*std::move(file));
+  }
+  return files;
+}
+
 Result<std::unique_ptr<InputFile>> InputFile::open(const std::filesystem::path& path) {
   std::unique_ptr<InputFile> file(new InputFile(path));
   // The library would treat some relative paths as URLs.

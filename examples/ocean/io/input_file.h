@@ -27,6 +27,7 @@ class InputFile {
  public:
   /// Fails if `path` is missing, is not NetCDF or is truncated.
   static Result<std::unique_ptr<InputFile>> open(const std::filesystem::path& path);
+  static Result<std::vector<std::unique_ptr<InputFile>>> open_all(const std::vector<std::filesystem::path>& paths);
   InputFile(const InputFile&) = delete;
   InputFile& operator=(const InputFile&) = delete;
   ~InputFile();

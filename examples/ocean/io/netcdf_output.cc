@@ -90,13 +90,54 @@ std::vector<double> mask_land(const Snapshot& snapshot, std::vector<double> valu
   return values;
 }
 
+void add_volume_fields(Writer& writer, const Snapshot& snapshot, int time) {
+  const VolumeSnapshot& volume = *snapshot.volume;
+  const std::vector<double>& interfaces = volume.interface_depths;
+  std::vector<double> depths;
+  for (size_t level = 0; level + 1 < interfaces.size(); ++level) {
+    depths.push_back((interfaces[level] + interfaces[level + 1]) / 2);
+  }
+  const int level_axis = writer.add_axis(
+      "level", depths, {{"standard_name", "depth"}, {"units", "m"}, {"positive", "down"}, {"axis", "Z"}});
+  writer.add_axis("interface", interfaces, {{"standard_name", "depth"}, {"units", "m"}, {"positive", "down"}});
+  Grid grid = snapshot.grid;
+  grid.column_count = volume.column_count;
+  grid.row_count = volume.row_count;
+  grid.longitude_spacing *= volume.spacing;
+  grid.latitude_spacing *= volume.spacing;
+  const int lon = add_longitudes(writer, "lon_3d", grid, 0);
+  const int lat = add_latitudes(writer, "lat_3d", grid, 0);
+  const int lon_u = add_longitudes(writer, "lon_3d_u", grid, 0.5 / volume.spacing);
+  const int lat_v = add_latitudes(writer, "lat_3d_v", grid, 0.5 / volume.spacing);
+
+  const auto add_field = [&](const char* name, int latitude, int longitude, std::vector<double> values,
+                             const char* standard_name, const char* units) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      const auto cell = static_cast<int>(index % grid.get_cell_count());
+      const double depth = snapshot.depth[snapshot.grid.get_cell_index(cell % grid.column_count * volume.spacing,
+                                                                       cell / grid.column_count * volume.spacing)];
+      values[index] = depths[index / grid.get_cell_count()] < depth ? values[index] : NC_FILL_DOUBLE;
+    }
+    const int variable = writer.add_variable(name, {time, level_axis, latitude, longitude}, std::move(values),
+                                             {{"standard_name", standard_name}, {"units", units}});
+    writer.add_number(variable, "_FillValue", NC_FILL_DOUBLE);
+  };
+  add_field("thetao", lat, lon, volume.temperature, "sea_water_potential_temperature", "degC");
+  add_field("so", lat, lon, volume.salinity, "sea_water_salinity", "1e-3");
+  add_field("uo", lat, lon_u, volume.u, "eastward_sea_water_velocity", "m s-1");
+  add_field("vo", lat_v, lon, volume.v, "northward_sea_water_velocity", "m s-1");
+}
+
 }  // namespace
 
 Result<> write_netcdf(const Snapshot& snapshot, const std::filesystem::path& path) {
   Writer writer(path);
-  writer.add_attributes(NC_GLOBAL, {{"Conventions", "CF-1.8"},
-                                    {"title", "Wind-driven barotropic ocean circulation"},
-                                    {"source", "floe-ocean: linear shallow-water equations on a spherical C-grid"}});
+  writer.add_attributes(
+      NC_GLOBAL, {{"Conventions", "CF-1.8"},
+                  {"title", snapshot.volume ? "Wind-driven, stratified ocean circulation"
+                                            : "Wind-driven barotropic ocean circulation"},
+                  {"source", snapshot.volume ? "floe-ocean: hydrostatic equations on a spherical C-grid"
+                                             : "floe-ocean: linear shallow-water equations on a spherical C-grid"}});
   writer.add_number(NC_GLOBAL, "step_count", static_cast<double>(snapshot.step_count));
   writer.add_number(NC_GLOBAL, "time_step_seconds", snapshot.time_step);
 
@@ -121,6 +162,9 @@ Result<> write_netcdf(const Snapshot& snapshot, const std::filesystem::path& pat
   add_field("u", {time, lat, lon_u}, snapshot.u, "barotropic_eastward_sea_water_velocity", "m s-1");
   add_field("v", {time, lat_v, lon}, snapshot.v, "barotropic_northward_sea_water_velocity", "m s-1");
   add_field("psi", {time, lat_v, lon_u}, snapshot.streamfunction, "ocean_barotropic_streamfunction", "m3 s-1");
+  if (snapshot.volume) {
+    add_volume_fields(writer, snapshot, time);
+  }
   return writer.close_file();
 }
 

@@ -230,37 +230,25 @@ double regrid_stress(const std::vector<VectorMean>& stress, const Axis& longitud
   return covered_cell_count > 0 ? covered_cell_count / ocean_cell_count : 0;
 }
 
-Result<GriddedVariable> open_component(const std::vector<std::unique_ptr<InputFile>>& files,
-                                       const VariableQuery& query) {
-  const bool is_in_second_file = files.size() > 1 && GriddedVariable::is_in_file(*files.back(), query);
-  if (files.size() > 1 && is_in_second_file == GriddedVariable::is_in_file(*files.front(), query)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} of the --winds files {} a variable for {}; exactly one must",
-                      is_in_second_file ? "both" : "neither", is_in_second_file ? "have" : "has", query.option);
-  }
-  return GriddedVariable::open(is_in_second_file ? *files.back() : *files.front(), query);
-}
-
 }  // namespace
 
 Result<double> read_winds(const WindOptions& options, Basin& basin) {
-  std::vector<std::unique_ptr<InputFile>> files;
-  for (const std::filesystem::path& path : options.paths) {
-    Result<std::unique_ptr<InputFile>> opened_file = InputFile::open(path);
-    FLOE_RETURN_IF_ERROR(opened_file);
-    files.push_back(*std::move(opened_file));
-  }
+  const Result<std::vector<std::unique_ptr<InputFile>>> files = InputFile::open_all(options.paths);
+  FLOE_RETURN_IF_ERROR(files);
   // "u" and "v" come last, since an ocean model's output has currents of these names.
-  const Result<GriddedVariable> eastward = open_component(
-      files, {options.eastward_variable_name,
-              {"uwnd", "u10", "uas", "eastward_wind", "taux", "tauu", "surface_downward_eastward_stress", "u"},
-              "--eastward-wind-variable",
-              options.units});
+  const Result<GriddedVariable> eastward = GriddedVariable::open_in_either(
+      *files, "--winds",
+      {options.eastward_variable_name,
+       {"uwnd", "u10", "uas", "eastward_wind", "taux", "tauu", "surface_downward_eastward_stress", "u"},
+       "--eastward-wind-variable",
+       options.units});
   FLOE_RETURN_IF_ERROR(eastward);
-  const Result<GriddedVariable> northward = open_component(
-      files, {options.northward_variable_name,
-              {"vwnd", "v10", "vas", "northward_wind", "tauy", "tauv", "surface_downward_northward_stress", "v"},
-              "--northward-wind-variable",
-              options.units});
+  const Result<GriddedVariable> northward = GriddedVariable::open_in_either(
+      *files, "--winds",
+      {options.northward_variable_name,
+       {"vwnd", "v10", "vas", "northward_wind", "tauy", "tauv", "surface_downward_northward_stress", "v"},
+       "--northward-wind-variable",
+       options.units});
   FLOE_RETURN_IF_ERROR(northward);
   const InputFile& file = eastward->get_file();
   FLOE_RETURN_IF_ERROR(check_same_grid(file, *eastward, *northward));

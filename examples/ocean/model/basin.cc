@@ -43,25 +43,6 @@ ViscosityWeights compute_viscosity_weights(const Grid& grid, double row, double 
           .north = get_meridional_weight(Parallel(grid, row + 0.5))};
 }
 
-RowMetrics compute_row_metrics(const Grid& grid, int row, double time_step) {
-  const Parallel south(grid, row - 0.5);
-  const Parallel centre(grid, row);
-  const Parallel north(grid, row + 0.5);
-  const double height = get_cell_height(grid);
-  const double south_ratio = south.cell_width / centre.cell_width;
-  const double north_ratio = north.cell_width / centre.cell_width;
-  return {.zonal_divergence = time_step / centre.cell_width,
-          .south_divergence = time_step * south_ratio / height,
-          .north_divergence = time_step * north_ratio / height,
-          .zonal_gradient = time_step * kGravity / centre.cell_width,
-          .meridional_gradient = time_step * kGravity / height,
-          .u_south_coriolis = time_step * south.coriolis_parameter * south_ratio / 4,
-          .u_north_coriolis = time_step * north.coriolis_parameter * north_ratio / 4,
-          .v_coriolis = -time_step * north.coriolis_parameter / 4,
-          .u_viscosity = compute_viscosity_weights(grid, row, time_step),
-          .v_viscosity = compute_viscosity_weights(grid, row + 0.5, time_step)};
-}
-
 /// The position of a model cell along one axis of the basin's grid.
 struct AxisPosition {
   AxisPosition(int model_index, int refinement, int cell_count, bool is_periodic) : index(model_index / refinement) {
@@ -75,12 +56,6 @@ struct AxisPosition {
   int index;           ///< Of the cell that contains it.
   int adjacent_index;  ///< Of the next nearest cell, or `index` if it is at the centre.
   double adjacent_weight;
-};
-
-struct CellInputs {
-  float depth = 0;
-  float eastward_stress = 0;
-  float northward_stress = 0;
 };
 
 CellInputs interpolate_cell(const Basin& basin, const AxisPosition& x, const AxisPosition& y) {
@@ -111,12 +86,8 @@ CellInputs interpolate_cell(const Basin& basin, const AxisPosition& x, const Axi
 /// Returns the cells of a model row and the cell to its east. Those beyond a wall are land.
 std::vector<CellInputs> interpolate_row(const Basin& basin, const Grid& grid, int row) {
   std::vector<CellInputs> cells(grid.column_count + 1);
-  if (row < grid.row_count) {
-    const AxisPosition y(row, basin.refinement, basin.grid.row_count, false);
-    for (int column = 0; column < grid.column_count; ++column) {
-      cells[column] = interpolate_cell(basin, {column, basin.refinement, basin.grid.column_count, grid.is_periodic}, y);
-    }
-    cells.back() = grid.is_periodic ? cells.front() : CellInputs{};
+  for (int column = 0; column <= grid.column_count; ++column) {
+    cells[column] = sample_basin(basin, column, row);
   }
   return cells;
 }
@@ -146,6 +117,36 @@ void initialize_coefficients(const Basin& basin, double time_step, int row, cons
 }
 
 }  // namespace
+
+RowMetrics compute_row_metrics(const Grid& grid, int row, double time_step) {
+  const Parallel south(grid, row - 0.5);
+  const Parallel centre(grid, row);
+  const Parallel north(grid, row + 0.5);
+  const double height = get_cell_height(grid);
+  const double south_ratio = south.cell_width / centre.cell_width;
+  const double north_ratio = north.cell_width / centre.cell_width;
+  return {.zonal_divergence = time_step / centre.cell_width,
+          .south_divergence = time_step * south_ratio / height,
+          .north_divergence = time_step * north_ratio / height,
+          .zonal_gradient = time_step * kGravity / centre.cell_width,
+          .meridional_gradient = time_step * kGravity / height,
+          .u_south_coriolis = time_step * south.coriolis_parameter * south_ratio / 4,
+          .u_north_coriolis = time_step * north.coriolis_parameter * north_ratio / 4,
+          .v_coriolis = -time_step * north.coriolis_parameter / 4,
+          .u_viscosity = compute_viscosity_weights(grid, row, time_step),
+          .v_viscosity = compute_viscosity_weights(grid, row + 0.5, time_step)};
+}
+
+CellInputs sample_basin(const Basin& basin, int column, int row) {
+  const int column_count = basin.grid.column_count * basin.refinement;
+  const int wrapped_column = basin.grid.is_periodic ? (column + column_count) % column_count : column;
+  if (wrapped_column < 0 || wrapped_column >= column_count || row < 0 ||
+      row >= basin.grid.row_count * basin.refinement) {
+    return {};
+  }
+  return interpolate_cell(basin, {wrapped_column, basin.refinement, basin.grid.column_count, basin.grid.is_periodic},
+                          {row, basin.refinement, basin.grid.row_count, false});
+}
 
 double compute_time_step(const Basin& basin) {
   std::vector<float> max_depths;

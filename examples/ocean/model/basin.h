@@ -22,6 +22,17 @@ struct Basin {
   Grid get_model_grid() const { return refine_grid(grid, refinement); }
 };
 
+struct CellInputs {
+  float depth = 0;
+  float eastward_stress = 0;
+  float northward_stress = 0;
+};
+
+/// Returns the inputs of a cell of the model's grid. `column` wraps around a periodic grid. Beyond a wall is land.
+CellInputs sample_basin(const Basin& basin, int column, int row);
+
+RowMetrics compute_row_metrics(const Grid& grid, int row, double time_step);
+
 /// Returns a time step, in seconds, that satisfies the stability limits of gravity waves, rotation and viscosity in
 /// every cell.
 double compute_time_step(const Basin& basin);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,23 @@
 #include "ocean/model/model_view.h"
 
 namespace floe::ocean {
+
+/// The three-dimensional fields at every `spacing`-th column and row of a Snapshot's grid. They are zero below the
+/// floor.
+struct VolumeSnapshot {
+  int spacing = 1;
+  int column_count = 0;
+  int row_count = 0;
+  std::vector<double> interface_depths;  ///< The top of each level and the bottom of the last, in m.
+  std::vector<double> u;                 ///< m/s
+  std::vector<double> v;                 ///< m/s
+  std::vector<double> temperature;       ///< Degrees Celsius
+  std::vector<double> salinity;          ///< g/kg
+
+  size_t get_value_index(int column, int row, int level) const {
+    return (static_cast<size_t>(level) * row_count + row) * column_count + column;
+  }
+};
 
 /// A private copy of the ocean at one time, in physical units. Arrays are indexed by Grid::get_cell_index.
 struct Snapshot {
@@ -19,6 +37,8 @@ struct Snapshot {
   std::vector<double> u;               ///< On eastern faces, in m/s.
   std::vector<double> v;               ///< On northern faces, in m/s.
   std::vector<double> streamfunction;  ///< Of the volume transport, at north-eastern corners, in m^3/s.
+  /// Of the three-dimensional model, whose `u` and `v` above are depth means.
+  std::optional<VolumeSnapshot> volume;
 
   double get_time() const { return static_cast<double>(step_count) * time_step; }
 };

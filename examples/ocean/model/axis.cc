@@ -1,4 +1,4 @@
-#include "ocean/io/axis.h"
+#include "ocean/model/axis.h"
 
 #include <algorithm>
 #include <cmath>
