@@ -17,6 +17,7 @@ from harness.cluster import LocalCluster
 from harness.processes import Argument, get_build_directory, get_program
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
+CLIMATOLOGY = DATA_DIRECTORY / "levitus_climatology.cdf"
 MPIRUN = (
     "mpirun --allow-run-as-root --oversubscribe --mca pml ob1 --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
 ).split()
@@ -27,7 +28,7 @@ Figures = dict[str, str]
 class Case:
     node_count: int
     method: str
-    problem: str  # The ocean's relief file, or the program's arguments between the method and the number of steps.
+    problem: str  # The ocean's relief file and levels, or the arguments between the method and the number of steps.
     step_count: int
     tasks_per_node: int = 1
     is_confined: bool = False  # Each node has only as many cores as tasks.
@@ -40,6 +41,9 @@ class Case:
 CASES = {
     "ocean": Case(16, "ocean", "etopo5.cdf", 1000),
     "ocean-small": Case(4, "ocean", "etopo20.cdf", 2000),
+    "ocean-3d": Case(8, "ocean-3d", "etopo60.cdf 30", 150, is_confined=True),
+    "ocean-3d-multicore": Case(2, "ocean-3d", "etopo60.cdf 30", 150, tasks_per_node=4, is_confined=True),
+    "ocean-3d-small": Case(8, "ocean-3d", "etopo120.cdf 15", 600, is_confined=True),
     "jacobi": Case(8, "jacobi", "4096", 1000),
     "jacobi-unaligned": Case(8, "jacobi", "4001", 1000),
     "jacobi-confined": Case(8, "jacobi", "4096", 1000, is_confined=True),
@@ -105,12 +109,14 @@ def run_mpi(case: Case, program: str, *arguments: Argument) -> Figures:
 
 
 def get_ocean_inputs(case: Case) -> tuple[Path, Path]:
-    return DATA_DIRECTORY / case.problem, DATA_DIRECTORY / "coads_climatology.cdf"
+    return DATA_DIRECTORY / case.problem.split()[0], DATA_DIRECTORY / "coads_climatology.cdf"
 
 
 def run_ocean(cluster: LocalCluster, case: Case) -> Figures:
     relief, winds = get_ocean_inputs(case)
     options = [f"--relief={relief}", f"--winds={winds}", f"--output={cluster.directory / 'ocean.nc'}"]
+    if case.method == "ocean-3d":
+        options += [f"--levels={case.problem.split()[1]}", f"--climatology={CLIMATOLOGY}"]
     return run_job(cluster, case.task_count, "floe-ocean", *options, "--steps", case.step_count)
 
 
@@ -122,12 +128,14 @@ def run_pair(case: Case, arguments: argparse.Namespace) -> tuple[float, float]:
         program, program_arguments = "layered", [*case.problem.split(), f"steps={case.step_count}"]
     with LocalCluster(arguments.directory) as cluster:
         create_cluster(cluster, case, arguments)
-        if case.method == "ocean":
+        if case.method.startswith("ocean"):
             floe = run_ocean(cluster, case)
         else:
             floe = run_job(cluster, case.task_count, f"floe_{program}", *program_arguments)
-    if case.method == "ocean":
-        mpi = run_mpi(case, "mpi_ocean", *get_ocean_inputs(case), case.step_count)
+    if case.method.startswith("ocean"):
+        levels: list[Argument] = [CLIMATOLOGY, case.problem.split()[1], 1] if case.method == "ocean-3d" else []
+        twin = "mpi_baroclinic_ocean" if levels else "mpi_ocean"
+        mpi = run_mpi(case, twin, *get_ocean_inputs(case), *levels, case.step_count)
         assert floe["sha256"] == mpi["sha256"], f"Floe computed {floe}, and MPI {mpi}"
     else:
         mpi = run_mpi(case, f"mpi_{program}", *program_arguments)
