@@ -10,6 +10,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <map>
 
 #include "client/file_buffers.h"
@@ -25,9 +26,8 @@ namespace {
 struct OpenFile {
   /// Those that are open for writing.
   std::vector<int> descriptors;
-  size_t descriptor_count = 0;
-  /// Any descriptor's link in /proc.
-  std::filesystem::path link;
+  /// The links in /proc of all of its descriptors.
+  std::vector<std::filesystem::path> links;
 };
 
 /// Returns the regular files of the process with the /proc `directory`, by their paths.
@@ -42,8 +42,7 @@ std::map<std::string, OpenFile> list_regular_files(const std::filesystem::path& 
     if (int descriptor = 0; path.starts_with('/') && !path.starts_with("/memfd:") && entry->is_regular_file(ignored) &&
                             absl::SimpleAtoi(entry->path().filename().native(), &descriptor) &&
                             ::lstat(entry->path().c_str(), &link_status) == 0) {
-      files[path].link = entry->path();
-      ++files[path].descriptor_count;
+      files[path].links.push_back(entry->path());
       if ((link_status.st_mode & S_IWUSR) != 0) {
         files[path].descriptors.push_back(descriptor);
       }
@@ -69,9 +68,18 @@ void erase_files_of_children(const std::filesystem::path& directory, std::vector
   }
 }
 
+bool has_record_lock(const std::filesystem::path& link) {
+  std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
+  return std::count(std::istream_iterator<std::string>(fields), {}, "POSIX") > 0;
+}
+
+/// Empty if the process has locked the file with `fcntl`, since closing any descriptor would release that lock.
 std::string read_signature(const OpenFile& file) {
+  if (std::ranges::any_of(file.links, has_record_lock)) {
+    return {};
+  }
   std::string bytes(4, '\0');
-  std::ifstream stream(file.link);
+  std::ifstream stream(file.links.front());
   bytes.resize(stream.read(bytes.data(), static_cast<std::streamsize>(bytes.size())).gcount());
   return bytes;
 }
@@ -148,7 +156,7 @@ FlushedFiles FileFlusher::flush_files() {
     // Datasets and Fortran units are found by their paths, so a second descriptor may belong to something else.
     if (!file.descriptors.empty() &&
         (std::ranges::all_of(file.descriptors, is_flushed) ||
-         (file.descriptor_count == 1 && !stream_descriptors.contains(file.descriptors.front()) &&
+         (file.links.size() == 1 && !stream_descriptors.contains(file.descriptors.front()) &&
           (dataset_paths.contains(path) || flush_binding_file(file.descriptors.front()))))) {
       result.paths.push_back(path);
     }

@@ -74,13 +74,15 @@ PYTHON_WRITERS = {way: (f'exec "$PYTHON" "$SCRIPT" {way} "$0"', read) for way, r
 class Writers:
     """One job on node 3 for each way to write a file."""
 
-    def __init__(self, installation, cluster, directory, variables, writers):
+    def __init__(self, installation, cluster, directory, variables, writers, is_restartable=False):
         self._cluster, self._directory, self._writers = cluster, directory, writers
         floe = ["env", f"--chdir={directory}", *variables, "floe", "--cluster", cluster.directory]
         for name, (command, _) in writers.items():
             options = [f"--name={name}", "--tasks=1", "--on=3", "--no-balance", "--background"]
+            options += ["--restartable"] * is_restartable
             installation.run(*floe, "run", *options, "--", "sh", "-c", command, directory / name)
-        self.wait_for_steps()
+        if not is_restartable:
+            self.wait_for_steps()
 
     def list_jobs(self):
         return {job["name"]: job for job in self._cluster.get_status()["jobs"]}
@@ -164,6 +166,20 @@ def test_checkpoint_keeps_a_process_that_would_not_close_its_gzip_file(installat
     writers = Writers(installation, cluster, tmp_path, [], {"log.gz": (f'exec {program} "$0"', read_gzip_file)})
     assert cluster.run_json("checkpoint")["unsynced_files"] == [str(tmp_path / "log.gz")]
     writers.finish_and_check()
+
+
+def test_cut_inside_a_restartable_step_holds_the_earlier_records(installation, cluster, tmp_path, compiled_programs):
+    cluster.create(4, checkpoint_interval="off", deadline="15s")
+    (tmp_path / "hold").touch()  # Step 5 waits after its write.
+    ways = {name: COMPILED_WRITERS[name] for name in ["zarr", "ofstream", "fortran", "fortran_direct"]}
+    writers = Writers(installation, cluster, tmp_path, compiled_programs, ways, is_restartable=True)
+    for name in ways:
+        cluster.wait_for_step(name, 5)
+    cluster.run("freeze")
+    cluster.cut_power()
+    assert {name: read(tmp_path / name)[:5] for name, (_, read) in ways.items()} == dict.fromkeys(ways, [0, 1, 2, 3, 4])
+    cluster.power_on()
+    assert {job["state"] for job in writers.list_jobs().values()} == {"running"}
 
 
 def test_freeze_and_power_cut(cluster, writers):

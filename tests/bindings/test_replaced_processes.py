@@ -1,5 +1,6 @@
 """A checkpoint without a fault never changes what a program's files finally contain."""
 
+import fcntl
 import gzip
 from pathlib import Path
 
@@ -122,6 +123,15 @@ def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jo
     """
     jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
     assert cluster.run_json("checkpoint", exit_code=None)["result"] == "completed"
+
+
+def test_flush_releases_no_lock(cluster, jobs):
+    cluster.create(1)
+    setup = "import fcntl, netCDF4; dataset = netCDF4.Dataset('history', 'w'); log = open('log', 'a')\n"
+    jobs.start_job("job", "--tasks=1", setup=setup + "fcntl.lockf(log, fcntl.LOCK_EX)")
+    cluster.run("checkpoint")
+    with open(jobs.directory / "log", "a") as log, pytest.raises(BlockingIOError):
+        fcntl.lockf(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_cut_closes_the_copy_of_a_file_that_a_child_has(cluster, jobs):

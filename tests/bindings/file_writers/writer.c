@@ -39,7 +39,9 @@ static floe_step_result run_step(const floe_task* task, void* user_data) {
   const int is_written = stream != NULL    ? fprintf(stream, "%300d\n", step_index) > 0
                          : descriptor >= 0 ? dprintf(descriptor, "%300d\n", step_index) > 0
                                            : write_zarr_record(task->step_index);
-  usleep(50000);
+  do {
+    usleep(50000);
+  } while (step_index == 5 && access("hold", F_OK) == 0);
   return !is_written ? FLOE_STEP_FAILED : access("done", F_OK) == 0 ? FLOE_STEP_DONE : FLOE_STEP_NEXT;
 }
 

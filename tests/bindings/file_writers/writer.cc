@@ -15,7 +15,9 @@ int main(int /*argument_count*/, char** arguments) {
   stream->open(arguments[2], mode);
   const auto run_step = [](const floe_task* task, void* history) {
     *static_cast<std::ofstream*>(history) << std::setw(300) << task->step_index << '\n';
-    ::usleep(50000);
+    do {
+      ::usleep(50000);
+    } while (task->step_index == 5 && ::access("hold", F_OK) == 0);
     return ::access("done", F_OK) == 0 ? FLOE_STEP_DONE : FLOE_STEP_NEXT;
   };
   floe_client* client = nullptr;

@@ -15,13 +15,17 @@ module writer_steps
 contains
   integer function run_step(task)
     type(floe_task), intent(in) :: task
-    logical :: is_done
+    logical :: is_done, is_held
     if (way == 'direct') then
       write (unit, '(i300,a)', rec=task%step_index + 1) task%step_index, new_line('a')
     else
       write (unit, '(i300)') task%step_index
     end if
-    call sleep_microseconds(50000)
+    do
+      call sleep_microseconds(50000)
+      inquire (file='hold', exist=is_held)
+      if (task%step_index /= 5 .or. .not. is_held) exit
+    end do
     inquire (file='done', exist=is_done)
     run_step = merge(floe_step_done, floe_step_next, is_done)
   end function
