@@ -9,12 +9,25 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options)
     : SimulatedCluster(options),
       memory_(get_world()),
       cuts_(get_world(), memory_, get_exiting_process_ids()),
+      has_groups_(options.has_groups),
       ownership_(*this, cuts_.get_record()) {
   get_world().metadata_service.set_observer([this](const Buffer& value) {
-    cuts_.handle_commit(*wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span()));
+    ClusterRecord record = *wire::deserialize<ClusterRecord>(Buffer::copy_from(value.span()).span());
+    if (has_groups_) {
+      groups_.handle_commit(record);
+      cuts_.set_record(std::move(record));
+    } else {
+      cuts_.handle_commit(std::move(record));
+    }
     boundaries_.handle_commit(get_record());
     lost_disks_.handle_commit(get_record());
   });
+  if (has_groups_) {
+    memory_.set_access_checker([this](NodeId node, const WordAccess& access, bool is_plain) {
+      detect_capture(node);
+      groups_.check_access(node, *find_participant(node), access, is_plain);
+    });
+  }
   memory_.set_store_observer([this](NodeId node, Generation generation, bool is_plain) {
     detect_capture(node);  // A cluster of one node captures, resumes and stores in one event.
     cuts_.check_store(node, generation, is_plain);
@@ -52,6 +65,7 @@ void CheckedCluster::detect_capture(NodeId node) {
   if (Participant* participant = find_participant(node)) {
     boundaries_.record_capture(*participant, get_record().is_power_freeze ? get_ups_runtime(node) : kForever);
     cuts_.record_capture(participant->get_generation(), participant->get_directive().epoch);
+    groups_.record_capture(participant->get_generation(), participant->get_directive().epoch);
   }
 }
 

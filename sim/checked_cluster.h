@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "sim/boundary_oracle.h"
 #include "sim/cut_oracle.h"
+#include "sim/group_oracle.h"
 #include "sim/lost_disk_counter.h"
 #include "sim/memory_oracle.h"
 #include "sim/ownership_checker.h"
@@ -19,6 +20,8 @@ class CheckedCluster : public SimulatedCluster {
   Scheduler& get_scheduler() { return get_world().scheduler; }
   MemoryOracle& get_memory_oracle() { return memory_; }
   CutOracle& get_cut_oracle() { return cuts_; }
+  GroupOracle& get_group_oracle() { return groups_; }
+  bool has_groups() const { return has_groups_; }
   BoundaryOracle& get_boundary_oracle() { return boundaries_; }
   LostDiskCounter& get_lost_disk_counter() { return lost_disks_; }
   const ClusterRecord& get_record() const { return cuts_.get_record(); }
@@ -47,6 +50,8 @@ class CheckedCluster : public SimulatedCluster {
 
   MemoryOracle memory_;
   CutOracle cuts_;
+  bool has_groups_;
+  GroupOracle groups_;
   BoundaryOracle boundaries_{get_world()};
   LostDiskCounter lost_disks_;
   OwnershipChecker ownership_;

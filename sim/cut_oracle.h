@@ -37,6 +37,8 @@ class CutOracle {
   /// A node has just captured its pages. The first capture of an epoch is the instant that its cut must restore.
   void record_capture(Generation generation, Epoch epoch);
   void handle_commit(ClusterRecord record);
+  /// The same without any check, for a cluster that the GroupOracle checks.
+  void set_record(ClusterRecord record) { record_ = std::move(record); }
   void check_store(NodeId node, Generation generation, bool is_plain);
   /// `start` is the instant of the request.
   void check_cut_reply(wire::CutKind kind, const Instant& start, const wire::CutReplyT& reply);

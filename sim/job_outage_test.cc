@@ -172,7 +172,7 @@ TEST_F(JobOutageTest, DetachOfItsHomeMovesAFinishedJobThatNoCutHolds) {
   ASSERT_EQ(wait_for_job(), wire::JobState::kDone);
   ASSERT_EQ(get_job_home(), kNode3);
   expect_detached(cluster_operator->detach({.nodes = {kNode3}}));
-  EXPECT_TRUE(has_job_progress(cluster->get_record(), get_job_home()));
+  EXPECT_FALSE(list_changed_groups(cluster->get_record(), {get_job_home()}).empty());
   EXPECT_EQ(get_job().state, wire::JobState::kDone);
 }
 

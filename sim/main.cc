@@ -81,6 +81,7 @@ struct Options {
   bool is_verbose = false;
   bool checks_replay = false;
   bool requires_probes = false;
+  bool has_only_groups = false;
 };
 
 /// For each probe, in the order of get_probe_counts, the number of child processes in which it ran.
@@ -91,15 +92,25 @@ std::span<uint64_t> map_probe_totals() {
   return {static_cast<uint64_t*>(address), count};
 }
 
+/// Returns the trace hash.
+uint64_t run_scenarios(const Options& options, uint64_t seed) {
+  constexpr uint64_t kGroupSeedInterval = 8;
+  uint64_t trace_hash = options.has_only_groups ? 0 : Simulation(draw_scenario(seed, options.limits)).run();
+  if (options.has_only_groups || seed % kGroupSeedInterval == 0) {
+    trace_hash ^= Simulation(draw_group_scenario(seed, options.limits)).run();
+  }
+  return trace_hash;
+}
+
 void run_seed(const Options& options, uint64_t seed, std::span<uint64_t> probe_totals) {
   alarm(options.timeout_seconds);
   spdlog::default_logger()->set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
-  const uint64_t trace_hash = Simulation(draw_scenario(seed, options.limits)).run();
+  const uint64_t trace_hash = run_scenarios(options, seed);
   for (size_t index = 0; const auto& [name, count] : get_probe_counts()) {
     std::atomic_ref(probe_totals[index++]) += count > 0 ? 1 : 0;
   }
   if (options.checks_replay) {
-    const uint64_t replay_hash = Simulation(draw_scenario(seed, options.limits)).run();
+    const uint64_t replay_hash = run_scenarios(options, seed);
     FLOE_CHECK(replay_hash == trace_hash, "the replay has trace hash {:016x}, not {:016x}", replay_hash, trace_hash);
   }
   if (options.is_verbose || options.seed_range.size() == 1) {
@@ -178,6 +189,8 @@ int main(int argc, char** argv) {
                              fmt::join(std::views::keys(floe::sim::get_event_kinds()), ", ")))
       ->delimiter(',')
       ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()).description(""));
+  app.add_flag("--groups", options.has_only_groups,
+               "Run only the scenario with named groups. Default: after the other, for every 8th seed");
   app.add_flag("--require-probes", options.requires_probes, "Fail if a probe never ran");
   app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout", options.timeout_seconds, "Real seconds after which a seed fails. 0: unlimited");

@@ -77,9 +77,12 @@ bool MemoryOracle::matches_one_instant(uint64_t offset, std::span<const std::byt
 
 void MemoryOracle::handle_access(NodeId node, const WordAccess& access) {
   add_to_trace({to_index(node), access.offset, access.value});
+  const bool is_plain = static_cast<uint64_t>(access.client) < SimulatedLauncher::kFirstClientId;
+  if (access_checker_) {
+    return access_checker_(node, access, is_plain);
+  }
   if (access.access == Access::kWrite) {
-    apply_store(node, access.offset, access.value,
-                static_cast<uint64_t>(access.client) < SimulatedLauncher::kFirstClientId);
+    apply_store(node, access.offset, access.value, is_plain);
     return;
   }
   check_current(node);

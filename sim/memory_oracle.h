@@ -32,6 +32,10 @@ class MemoryOracle {
 
   /// Call it for each machine that is added to the world later.
   void observe_machine(NodeId node);
+  /// `checker` then gets each load and store in place of the model.
+  void set_access_checker(Function<void(NodeId, const WordAccess&, bool is_plain)> checker) {
+    access_checker_ = std::move(checker);
+  }
   void set_store_observer(StoreObserver observer) { store_observer_ = std::move(observer); }
 
   /// `generation` begins with the memory of `base`, which is all zeros by default.
@@ -83,6 +87,7 @@ class MemoryOracle {
 
   SimulatedWorld& world_;
   StoreObserver store_observer_;
+  Function<void(NodeId, const WordAccess&, bool is_plain)> access_checker_;
   std::map<Generation, History> histories_;
   Generation last_written_generation_ = kAnyGeneration;
   std::set<std::pair<uint64_t, uint64_t>> pending_writes_;  ///< Offsets and values.

@@ -48,9 +48,14 @@ Future<Reply> Operator::call_by_deadline(NodeId node, Request request) {
 
 Future<wire::CutReplyT> Operator::save_cut(wire::CutRequestT request) {
   const NodeId node = draw_node();
-  spdlog::info("sim: requesting {} on node {}, with deadline {:.3f} and alarm {}", EnumNameCutKind(request.kind), node,
-               request.deadline_seconds, request.is_alarm);
+  spdlog::info("sim: requesting {} on node {}, with deadline {:.3f}, alarm {} and groups [{}]",
+               EnumNameCutKind(request.kind), node, request.deadline_seconds, request.is_alarm,
+               fmt::join(format_groups(request.groups), ","));
   const Instant start = cluster_.get_memory_oracle().get_instant(cluster_.get_machine(node).mapping.get_generation());
+  // A paused node gets the request only when it resumes.
+  const GroupOracle::Positions positions = cluster_.get_machine(node).clock.is_paused()
+                                               ? GroupOracle::Positions()
+                                               : cluster_.get_group_oracle().get_positions();
   const auto open_request = cluster_.get_boundary_oracle().record_request(request, cluster_.get_node_options(node));
   const Result<wire::CutReplyT> reply = co_await call_by_deadline<wire::CutReplyT>(node, request).as_result();
   if (!reply) {
@@ -58,7 +63,8 @@ Future<wire::CutReplyT> Operator::save_cut(wire::CutRequestT request) {
     co_return reply;
   }
   spdlog::info("sim: cut {} is {} {}", reply->cut, EnumNameCutOutcome(reply->outcome), reply->reason);
-  cuts_.check_cut_reply(request.kind, start, *reply);
+  cluster_.has_groups() ? cluster_.get_group_oracle().check_cut_reply(request, positions, *reply)
+                        : cuts_.check_cut_reply(request.kind, start, *reply);
   if (reply->outcome == wire::CutOutcome::kFailed) {
     count_probe<"sim.cut_failed">();
   } else if (reply->outcome == wire::CutOutcome::kUnknown) {
@@ -80,10 +86,12 @@ Future<> Operator::thaw() {
 }
 
 Future<wire::RestoreReplyT> Operator::restore(wire::RestoreRequestT request) {
-  spdlog::info("sim: restoring cut {} without [{}]", request.cut, fmt::join(request.absent_nodes, ","));
+  spdlog::info("sim: restoring cut {} of groups [{}] without [{}]", request.cut,
+               fmt::join(format_groups(request.groups), ","), fmt::join(request.absent_nodes, ","));
   request.are_absent_nodes_off =
       std::ranges::none_of(request.absent_nodes, [this](NodeId node) { return cluster_.is_running(node); });
   cuts_.begin_restore(request.cut);
+  cluster_.get_group_oracle().begin_restore(request);
   const Result<wire::RestoreReplyT> reply = co_await call<wire::RestoreReplyT>(request).as_result();
   log_outcome("restore", reply);
   if (has_known_outcome(reply)) {

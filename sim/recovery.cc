@@ -1,5 +1,6 @@
 #include "sim/recovery.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -95,14 +96,22 @@ class Recovery {
       if (status.leader != NodeId::kNone) {
         FLOE_CHECK(cluster_.get_cut_oracle().has_lost_node(), "no node was lost, but: {}", status.reason);
         count_probe<"sim.degraded_cluster_restored">();
-        command_ = restore(operator_);
+        command_ = restore(operator_, status.reason);
         healthy_time_ = scheduler_.now();
       }
     }
   }
 
-  static Future<> restore(Operator& cluster_operator) {
-    co_await cluster_operator.restore();
+  /// Restores the groups that `reason` advises, or else all.
+  static Future<> restore(Operator& cluster_operator, const std::string& reason) {
+    wire::RestoreRequestT request;
+    const std::vector<std::string> words = absl::StrSplit(reason, absl::ByAnyChar(" `"));
+    for (size_t index = 1; index < words.size(); ++index) {
+      if (words[index - 1] == "--group") {
+        request.groups.push_back(*parse_group(words[index]));
+      }
+    }
+    co_await cluster_operator.restore(request);
     co_return Ok{};
   }
 
@@ -132,6 +141,7 @@ void recover_cluster(CheckedCluster& cluster, Operator& cluster_operator, Functi
   }
   spdlog::info("sim: recovered");
   cluster.get_cut_oracle().record_recovery();
+  cluster.get_group_oracle().record_recovery();
 }
 
 }  // namespace floe::sim

@@ -7,26 +7,31 @@
 namespace floe::sim {
 namespace {
 
-constexpr const char* kProgramPath = "/simulated/ring";
+constexpr const char* kProgramDirectory = "/simulated/";
 /// Low enough that most pages keep their period.
 constexpr double kUnsynchronizedLoadProbability = 0.3;
 
 }  // namespace
 
 RingJob::RingJob(SimulatedCluster& cluster, RingJobOptions options, MemoryOracle* oracle)
-    : files_(cluster.get_task_files()), oracle_(oracle), options_(options) {
-  cluster.register_program(kProgramPath, [this, &cluster](SimulatedProcess& process, NodeId node) {
-    return run_program(process, *this, cluster.get_machine(node));
+    : files_(cluster.get_task_files()), oracle_(oracle), options_(std::move(options)) {
+  cluster.register_program(kProgramDirectory + options_.name, [this, &cluster](SimulatedProcess& process, NodeId node) {
+    return run_program(process, *this, cluster.get_machine(node),
+                       cluster.find_participant(node) == nullptr
+                           ? 0
+                           : cluster.find_participant(node)->get_groups().get_rollback_version(options_.group));
   });
 }
 
 wire::RunJobRequestT RingJob::make_request() const {
-  return {.name = kName,
+  return {.name = options_.name,
           .task_count = options_.task_count,
+          .nodes = options_.nodes,
           .is_restartable = true,
-          .program = kProgramPath,
-          .arguments = {kProgramPath},
-          .working_directory = "/"};
+          .program = kProgramDirectory + options_.name,
+          .arguments = {options_.name},
+          .working_directory = "/",
+          .group = options_.group};
 }
 
 void RingJob::check_file(const wire::JobSummaryT& job) const {
@@ -48,14 +53,15 @@ void RingJob::check_file(const wire::JobSummaryT& job) const {
              "a task has {} records in its file after step {}", std::ranges::min(record_counts), job.step_index);
 }
 
-Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine) {
+Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine,
+                                 uint64_t rollback_version) {
   const wire::AttachRequestT attach_request{.job_id = process.get_number(kJobIdVariable),
                                             .task_index = process.get_command().task_index};
   const wire::AttachReplyT attachment = co_await process.call<wire::AttachReplyT>(attach_request);
   co_await machine.mapping.attach_client(process.get_client());
-  const wire::OpenRegionRequestT open_request{.name = kName, .size = job.get_region_size()};
+  const wire::OpenRegionRequestT open_request{.name = job.options_.name, .size = job.get_region_size()};
   const wire::RegionT region = co_await process.call<wire::RegionT>(open_request);
-  const TaskMemory memory{machine, attachment.generation, region.first_page * kPageSize};
+  const TaskMemory memory{machine, attachment.generation, region.first_page * kPageSize, rollback_version};
   const StepFunction step = [&job, memory](SimulatedProcess& self, SimulatedTask& task) {
     return run_step(self, job, task, memory);
   };
@@ -123,12 +129,12 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
   for (uint64_t word_index = 0; word_index < word_count; ++word_index) {
     const uint64_t offset = job.get_offset(task.get_index(), step_index + 1, word_index);
     co_await machine.mapping.store(thread, memory.region_offset + offset, step_index + 1);
-    job.stored_values_[{memory.generation, offset}] = step_index + 1;
+    job.stored_values_[{memory.generation, memory.rollback_version, offset}] = step_index + 1;
   }
   if (job.options_.buffer_page_count > 0 && draw_chance(machine.random, kUnsynchronizedLoadProbability)) {
     const uint64_t offset = job.get_offset(draw_below(machine.random, task.get_count()), draw_below(machine.random, 2),
                                            draw_below(machine.random, word_count));
-    const uint64_t min_value = job.stored_values_[{memory.generation, offset}];
+    const uint64_t min_value = job.stored_values_[{memory.generation, memory.rollback_version, offset}];
     const uint64_t value = co_await machine.mapping.load(thread, memory.region_offset + offset);
     FLOE_CHECK(value >= min_value || !job.options_.checks_values, "task {} read {} after a store of {}",
                task.get_index(), value, min_value);

@@ -27,6 +27,10 @@ struct RingJobOptions {
   bool has_file = false;
   /// Whether a wrong value aborts the simulation.
   bool checks_values = true;
+  /// Of the job and of its region.
+  std::string name = "ring";
+  std::string group;
+  std::vector<NodeId> nodes;
 };
 
 /// A restartable job whose tasks form a ring. In each step a task checks what its neighbour stored in the previous
@@ -42,6 +46,7 @@ class RingJob {
   RingJob& operator=(const RingJob&) = delete;
 
   wire::RunJobRequestT make_request() const;
+  const RingJobOptions& get_options() const { return options_; }
   uint64_t get_region_size() const { return get_scratch_offset(options_.has_scratch_page ? options_.task_count : 0); }
   /// The steps that tasks have finished, repeated ones included.
   uint64_t get_finished_step_count() const { return finished_step_count_; }
@@ -57,6 +62,7 @@ class RingJob {
     SimulatedMachine& machine;
     Generation generation;
     uint64_t region_offset;
+    uint64_t rollback_version;
   };
 
   /// Returns the offset in the region of a word that the neighbour of `task_index` loads in `step_index`.
@@ -65,7 +71,8 @@ class RingJob {
     return get_offset(options_.task_count, 0, 0) + task_index * kPageSize;
   }
   static Future<> discard_scratch_page(SimulatedProcess& process, RingJob& job, SimulatedTask& task, TaskMemory memory);
-  static Future<int> run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine);
+  static Future<int> run_program(SimulatedProcess& process, RingJob& job, SimulatedMachine& machine,
+                                 uint64_t rollback_version);
   static Future<wire::StepResult> run_step(SimulatedProcess& process, RingJob& job, SimulatedTask& task,
                                            TaskMemory memory);
 
@@ -73,7 +80,8 @@ class RingJob {
   bool may_lack_records_ = false;
   MemoryOracle* oracle_;
   RingJobOptions options_;
-  std::map<std::pair<Generation, uint64_t>, uint64_t> stored_values_;  ///< By generation and offset.
+  /// By generation, rollback version and offset.
+  std::map<std::tuple<Generation, uint64_t, uint64_t>, uint64_t> stored_values_;
   uint64_t finished_step_count_ = 0;
   uint64_t highest_step_index_ = 0;
   uint64_t last_step_index_ = UINT64_MAX;

@@ -178,4 +178,27 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   return scenario;
 }
 
+Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits) {
+  using enum EventKind;
+  Scenario scenario = draw_scenario(seed, limits);
+  Random random(mix_bits(~seed));
+  scenario.cluster.has_groups = true;
+  scenario.group_count = 2 + draw_below(random, 3);
+  scenario.workloads.clear();
+  scenario.region_page_count = 1;
+  for (MachineProfile& machine : scenario.machines) {
+    machine.disk_size *= 2;  // For the regions of the groups.
+  }
+  scenario.job.task_count = scenario.mpi_job.rank_count = 0;
+  // These need the models of the MemoryOracle and the CutOracle.
+  std::erase_if(scenario.event_kinds, [](EventKind kind) {
+    return kind == kExport || kind == kFaultyAlarm || kind == kProtectedAlarm || kind == kViewChangeAlarm;
+  });
+  for (size_t count = 0; count < 4 && limits.event_kinds.empty(); ++count) {
+    scenario.event_kinds.push_back(
+        draw_one_of(random, {kRestore, kRestore, kCrash, kLongPause, kLongPartition, kRestart, kAlarm, kFreeze}));
+  }
+  return scenario;
+}
+
 }  // namespace floe::sim

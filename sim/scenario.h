@@ -72,6 +72,8 @@ struct Scenario {
   /// Events are drawn from these. A seed uses few kinds, so that it tries many combinations of each.
   std::vector<EventKind> event_kinds;
   size_t event_count = 0;
+  /// If not 0, a GroupDriver with so many groups replaces the workloads, and `job` is the template of its jobs.
+  size_t group_count = 0;
 };
 
 struct ScenarioLimits {
@@ -86,5 +88,7 @@ struct ScenarioLimits {
 };
 
 Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits);
+/// The same machines and faults, with named groups.
+Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits);
 
 }  // namespace floe::sim

@@ -206,9 +206,9 @@ Result<wire::StatusReplyT> SimulatedCluster::wait_until_running(Duration timeout
   return status;
 }
 
-Future<Connection> SimulatedCluster::attach(NodeId node) {
+Future<Connection> SimulatedCluster::attach(NodeId node, std::string group) {
   Connection connection = connect(node);
-  const wire::AttachRequestT request;
+  const wire::AttachRequestT request{.group = group};
   const wire::AttachReplyT reply = co_await call<wire::AttachReplyT>(connection, request);
   SimulatedMapping& mapping = get_machine(node).mapping;
   if (mapping.get_generation() != reply.generation) {

@@ -23,6 +23,8 @@ struct ClusterOptions {
   /// Simulated clients write a few words of a page, so only without compression do pages load the disks as real ones
   /// do.
   NodeOptions node{.is_compression_enabled = false};
+  /// A CheckedCluster then uses the GroupOracle.
+  bool has_groups = false;
 };
 
 /// One connection to a node's client socket.
@@ -101,7 +103,7 @@ class SimulatedCluster : public AsyncScope {
   /// Opens a connection with no mapping, as the command line does.
   Connection connect(NodeId node) { return {node, ClientId{++last_client_id_}}; }
   /// Opens a connection and maps the space, as libfloe does.
-  Future<Connection> attach(NodeId node);
+  Future<Connection> attach(NodeId node, std::string group = "");
   void close(const Connection& connection);
 
   /// Fails with kDisconnected if the node has no process, or loses it before it replies.

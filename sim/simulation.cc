@@ -32,7 +32,11 @@ Simulation::Simulation(Scenario scenario)
       power_(cluster_, operator_, faults_),
       job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()),
       uneven_job_(cluster_, operator_),
-      mpi_job_(cluster_, operator_, scenario_.mpi_job) {}
+      mpi_job_(cluster_, operator_, scenario_.mpi_job) {
+  if (scenario_.group_count > 0) {
+    groups_.emplace(cluster_, operator_, scenario_);
+  }
+}
 
 uint64_t Simulation::run() {
   const VirtualTimeLog log(scheduler_);
@@ -81,6 +85,9 @@ void Simulation::set_up() {
     require_success(cluster_.run(operator_.call<wire::JobSummaryT>(job_.make_request())), "running a job");
   }
   mpi_job_.start();
+  if (groups_) {
+    groups_->create_regions_and_jobs();
+  }
   save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
   first_cut_ = get_last_cut(cluster_.get_record());
   start_clients();
@@ -95,18 +102,24 @@ void Simulation::start_clients() {
     options.hot_pages.push_back(options.region.first + (first_index + index * stride) % options.region.count);
   }
   clients_.emplace(cluster_, std::move(options), scenario_.workloads);
+  if (groups_) {
+    groups_->start_clients();
+  }
 }
 
 void Simulation::run_event(EventKind kind) {
   switch (kind) {
     case EventKind::kCheckpoint:
+      if (groups_ && draw_chance(random_, 0.7)) {
+        return groups_->request_checkpoint(draw_deadline_seconds());
+      }
       return operator_.save_cut({.deadline_seconds = draw_deadline_seconds()}).detach();
     case EventKind::kFreeze:
     case EventKind::kAlarm:
       freeze_events_.push_back(freeze(kind == EventKind::kAlarm));
       return;
     case EventKind::kRestore:
-      return restore();
+      return groups_ && draw_chance(random_, 0.8) ? groups_->request_restore(first_cut_) : restore();
     case EventKind::kExport:
       return operator_.export_region(region_, draw_cut()).detach();
     case EventKind::kDetach:
@@ -115,6 +128,9 @@ void Simulation::run_event(EventKind kind) {
       operator_.join(draw_chance(random_, 0.3), draw_chance(random_, 0.5));
       return;
     case EventKind::kReadOnly:
+      if (groups_) {
+        return groups_->stop_writing();
+      }
       // Once a cut holds the plain clients' stores, the loss of a node can be rolled back automatically.
       spdlog::info("sim: the clients stop writing");
       clients_->set_writing(false);
@@ -255,12 +271,20 @@ void Simulation::recover() {
   faults_.heal();
   clients_->reset_progress();
   mpi_job_.reset_progress();
-  const uint64_t expected_step_count = job_.get_finished_step_count() + 2 * uint64_t{scenario_.job.task_count};
+  if (groups_) {
+    groups_->reset_progress();
+  }
+  const std::vector<RingJob*> jobs = list_jobs();
+  std::vector<uint64_t> expected_step_counts(jobs.size());
+  std::ranges::transform(jobs, expected_step_counts.begin(), [](const RingJob* job) {
+    return job->get_finished_step_count() + 2 * uint64_t{job->get_options().task_count};
+  });
   recover_cluster(cluster_, operator_, [&] {
-    if (std::string stall = mpi_job_.describe_stall(); !stall.empty()) {
-      return stall;
+    std::string obstacle = mpi_job_.describe_stall();
+    for (size_t index = 0; index < jobs.size() && obstacle.empty(); ++index) {
+      obstacle = jobs[index]->get_finished_step_count() < expected_step_counts[index] ? describe_job(*jobs[index]) : "";
     }
-    return job_.get_finished_step_count() < expected_step_count ? describe_job() : clients_->describe_stall();
+    return !obstacle.empty() ? obstacle : groups_ ? groups_->describe_stall() : clients_->describe_stall();
   });
   faults_.record_recovery();
   if (list_leaving_nodes(cluster_.get_record()).empty()) {
@@ -269,8 +293,16 @@ void Simulation::recover() {
   clients_->set_writing(true);
 }
 
-std::string Simulation::describe_job() {
-  const wire::WatchJobRequestT request{.name = RingJob::kName};
+std::vector<RingJob*> Simulation::list_jobs() {
+  std::vector<RingJob*> jobs(scenario_.job.task_count > 0 ? 1 : 0, &job_);
+  if (groups_) {
+    std::ranges::transform(groups_->get_jobs(), std::back_inserter(jobs), [](RingJob& job) { return &job; });
+  }
+  return jobs;
+}
+
+std::string Simulation::describe_job(RingJob& ring) {
+  const wire::WatchJobRequestT request{.name = ring.get_options().name};
   const Result<wire::WatchJobReplyT> reply = cluster_.run(operator_.call<wire::WatchJobReplyT>(request));
   if (!reply) {
     return fmt::format("the job does not answer: {}", reply.error().message);
@@ -282,15 +314,15 @@ std::string Simulation::describe_job() {
   }
   if (job.state == wire::JobState::kPaused && job.reason.starts_with("the cut could not close")) {
     FLOE_CHECK(!job.untruncated_files.empty(), "the status names no file of the paused job");
-    job_.accept_missing_records();  // A freeze has run out of time.
-    const wire::ControlJobRequestT resumption{.name = RingJob::kName, .action = wire::JobAction::kResume};
+    ring.accept_missing_records();  // A freeze has run out of time.
+    const wire::ControlJobRequestT resumption{.name = ring.get_options().name, .action = wire::JobAction::kResume};
     std::ignore = cluster_.run(operator_.call<wire::JobSummaryT>(resumption));
     return "the job is paused";
   }
   FLOE_CHECK(job.state == wire::JobState::kRunning || job.state == wire::JobState::kDone, "the job is {}: {}",
              EnumNameJobState(job.state), job.reason);
   if (job.state == wire::JobState::kDone) {
-    job_.check_file(job);
+    ring.check_file(job);
   }
   return job.state == wire::JobState::kDone ? "" : fmt::format("the job is in step {}", job.step_index);
 }
@@ -313,9 +345,21 @@ void Simulation::check_final_state() {
   faults_.cycle_power();
   recover();
   clients_.reset();
-  job_.finish();
+  if (groups_) {
+    groups_->stop_clients();
+  }
+  std::ranges::for_each(list_jobs(), &RingJob::finish);
   MemoryOracle& memory = cluster_.get_memory_oracle();
-  recover_cluster(cluster_, operator_, [&] { return scenario_.job.task_count > 0 ? describe_job() : ""; });
+  recover_cluster(cluster_, operator_, [&] {
+    std::string obstacle;
+    for (RingJob* job : list_jobs()) {
+      obstacle = obstacle.empty() ? describe_job(*job) : obstacle;
+    }
+    return obstacle;
+  });
+  if (groups_) {
+    return groups_->load_all_words();
+  }
   mpi_job_.finish();
   recover_cluster(cluster_, operator_, [&] { return mpi_job_.describe_stall(); });
   const NodeId node = draw_element(random_, list_active_nodes(cluster_.get_record()));

@@ -2,6 +2,7 @@
 
 #include "sim/client_pool.h"
 #include "sim/fault_injector.h"
+#include "sim/group_driver.h"
 #include "sim/power_events.h"
 #include "sim/scenario.h"
 #include "sim/uneven_job.h"
@@ -36,7 +37,9 @@ class Simulation : public AsyncScope {
   void save_cut(wire::CutKind kind);
   void check_final_state();
   /// Returns the state of the job, or an empty string if it is done. Aborts if it has failed.
-  std::string describe_job();
+  std::string describe_job(RingJob& ring);
+  /// `job_` if it has tasks, and the jobs of the groups.
+  std::vector<RingJob*> list_jobs();
 
   /// Returns a retained cut that holds the region and the job, or kNoCut.
   CutId draw_cut();
@@ -61,6 +64,7 @@ class Simulation : public AsyncScope {
   /// Each may request a thaw until it is ready.
   std::vector<Future<>> freeze_events_;
   std::optional<ClientPool> clients_;
+  std::optional<GroupDriver> groups_;
 };
 
 }  // namespace floe::sim

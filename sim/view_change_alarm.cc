@@ -272,8 +272,7 @@ class ViewChangeAlarm {
     Participant* participant = cluster_.find_participant(node);
     const bool is_about_to_write = participant != nullptr && participant->get_write_recorder().is_recording();
     return contains_node(idle_nodes_, node) &&
-           (!task_hosts_.contains(node) ||
-            (!is_about_to_write && !has_job_progress(record, node) && !has_changed_since_base_cut(record, node)));
+           (!task_hosts_.contains(node) || (!is_about_to_write && list_changed_groups(record, {node}).empty()));
   }
 
   /// Returns a node that holds no unsaved write and no task, or none. Former hosts and the nodes of the present phase

@@ -1,6 +1,6 @@
 # K30: A step that never ends blocks every checkpoint
 
-State: no fix possible
+State: partly fixed
 
 **Found by** an independent tester (a model). The checkpoint fails, and the status names the job.
 
@@ -11,5 +11,7 @@ the job's pages from its last boundary: other programs may have read the newer o
 A checkpoint that did not wait would thus replace the last cut from which every job resumes. `floe freeze` and `floe thaw` save such a
 cut on request, and so does an alarm.
 
-**Test.** `test_status_names_the_job_that_delays_the_checkpoint` and `test_checkpoint_waits_for_a_script_that_has_changed_the_space` show
+**Fix.** A job in a [group](../groups.md) of its own blocks only that group's checkpoints. The proof holds within a group.
+
+**Test.** `tests/bindings/test_groups.py` shows the fix. `test_status_names_the_job_that_delays_the_checkpoint` and `test_checkpoint_waits_for_a_script_that_has_changed_the_space` show
 the reports. `test_an_endless_step_blocks_no_checkpoint` is an expected failure.

@@ -10,5 +10,6 @@ pages and written what it derived from them, and Floe sees no load of a mapped p
 
 **Fix.** While a job runs, a plain write brings the periodic checkpoint forward to within 2 s. A client that keeps writing would cause one
 checkpoint after another and gain nothing, so its delay doubles. A crash before that checkpoint still needs the operator.
+A client in another [group](../groups.md) cannot read the job's pages, so it bars no rollback, unless the lost node holds its writes too.
 
 **Tests.** `JobRollbackTest.PlainWriteIsSavedEarly` and `ClientThatKeepsWritingCausesEverFewerCheckpoints`. `test_plain_write_is_never_rolled_back_without_the_operator` shows that the status names the writer and the remedy.

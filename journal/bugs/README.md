@@ -378,7 +378,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |
 | [K29](K29-restore-without-a-deadline.md) | `floe restore` waited indefinitely if most controllers died | fixed |
-| [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | no fix possible |
+| [K30](K30-endless-step.md) | A step that never ends blocks every checkpoint | partly fixed |
 | [K31](K31-unanswered-fsync.md) | `floe down` failed after a FUSE server left an `fsync` unanswered | fixed |
 | [K32](K32-protocol-violation.md) | A node aborts on a peer's message that contradicts its ownership of a page | no fix possible |
 | [K33](K33-empty-writeback-batch.md) | Nodes aborted on an empty stripe | fixed |

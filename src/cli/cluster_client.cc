@@ -20,9 +20,9 @@ Result<wire::StatusReplyT> ClusterClient::get_status(Duration retry_timeout) {
                                                            .reply_timeout = 10s});
 }
 
-Result<> ClusterClient::attach() {
+Result<> ClusterClient::attach(const std::string& group) {
   const Result<wire::AttachReplyT> reply =
-      call<wire::AttachReplyT>(wire::AttachRequestT{}, {.activity = "connecting", .is_idempotent = true});
+      call<wire::AttachReplyT>(wire::AttachRequestT{.group = group}, {.activity = "connecting", .is_idempotent = true});
   FLOE_RETURN_IF_ERROR(reply);
   connection_->set_generation(reply->generation);
   return Ok{};

@@ -70,7 +70,7 @@ class ClusterClient {
   Result<wire::StatusReplyT> get_status(Duration retry_timeout = kRequestTimeout);
 
   /// Binds the connection to the current generation, so that `start_call` fails with kRolledBack after a restore.
-  Result<> attach();
+  Result<> attach(const std::string& group);
   /// Stops using the current node, and ends the outstanding calls.
   void disconnect();
 

@@ -1,5 +1,6 @@
 #include "cli/command_line.h"
 
+#include "base/groups.h"
 #include "base/units.h"
 #include "cli/command_parser.h"
 #include "cli/cut_commands.h"
@@ -43,6 +44,21 @@ CLI::Option* add_cut_id(CLI::App* command, const std::string& name, CutId& cut, 
 CLI::Option* add_node_list(CLI::App* command, const std::string& name, std::vector<NodeId>& nodes,
                            const std::string& description) {
   return add_parsed(command, name, "LIST", nodes, parse_node_list, description);
+}
+
+CLI::Option* add_group_list(CLI::App* command, GroupScope& groups, const std::string& description) {
+  const auto assign = [&groups](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      const Result<std::string> group = parse_group(name);
+      if (!group) {
+        throw CLI::ValidationError("--group", group.error().message);
+      }
+      groups.push_back(*group);
+    }
+  };
+  return command->add_option_function<std::vector<std::string>>("--group", assign, description)
+      ->type_name("GROUP")
+      ->allow_extra_args(false);
 }
 
 /// Adds the options that `floe up --nodes` and `floe init` share.
@@ -165,6 +181,8 @@ class CommandLine : public CommandParser {
     });
     run->add_option("--name", run_.request.name, "The job's name")->type_name("JOB")->required();
     add_node_list(run, "--on", run_.request.nodes, "The initial placement (default: all but battery nodes)");
+    add_parsed(run, "--group", "GROUP", run_.request.group, parse_group,
+               "The group with which the job is saved and restored");
     run->add_flag("--restartable", run_.request.is_restartable, "Tasks may repeat an interrupted step from its start");
     run->add_option("--program-file", run_.request.program_files,
                     "Another file that must not change while the job exists, such as a library; may be repeated")
@@ -240,6 +258,7 @@ class CommandLine : public CommandParser {
                                                [this](const auto& cluster) { return save_cut(cluster, checkpoint_); });
     add_parsed(checkpoint, "--deadline", "TIME", checkpoint_.deadline_seconds, parse_seconds,
                "Report by then (default: the cluster's deadline)");
+    add_group_list(checkpoint, checkpoint_.groups, "Save only this group")->expected(1);
     CLI::App* freeze = add_cluster_command("freeze", "Save a cut and admit no write until a thaw",
                                            [this](const auto& cluster) { return save_cut(cluster, freeze_); });
     add_parsed(freeze, "--deadline", "TIME", freeze_.deadline_seconds, parse_seconds,
@@ -254,6 +273,7 @@ class CommandLine : public CommandParser {
     add_node_list(restore, "--without", restore_.absent_nodes, "Nodes that never come back");
     restore->add_flag("--powered-off", restore_.are_absent_nodes_off,
                       "The nodes of --without are off, not merely unreachable");
+    add_group_list(restore, restore_.groups, "Roll back only this group; may be repeated")->excludes("--without");
     restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
     restore->add_flag("-y,--yes", is_restore_confirmed_, "Do not ask on a terminal");
 
@@ -272,7 +292,8 @@ class CommandLine : public CommandParser {
   void add_region_commands() {
     CLI::App* import_command =
         add_cluster_command("import", "Copy a file into a new region",
-                            [this](const auto& cluster) { return import_region(cluster, name_, file_); });
+                            [this](const auto& cluster) { return import_region(cluster, name_, group_, file_); });
+    add_parsed(import_command, "--group", "GROUP", group_, parse_group, "The region's group");
     CLI::App* export_command = add_cluster_command(
         "export", "Copy a region, as of one instant, into a file",
         [this](const auto& cluster) { return export_region(cluster, name_, file_, cut_, is_json()); });
@@ -327,6 +348,7 @@ class CommandLine : public CommandParser {
   bool accepts_program_ = false;
   bool is_forced_ = false;
   std::string name_;  ///< Of a job or a region.
+  std::string group_;
   std::string file_;
   CutId cut_ = kNoCut;
   UpOptions up_;

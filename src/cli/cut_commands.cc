@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/groups.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
 #include "cli/quoting.h"
@@ -16,6 +17,7 @@ Json convert_summary_to_json(const wire::CutSummaryT& cut) {
   return {{"id", cut.id},
           {"kind", get_name(cut.kind)},
           {"generation", cut.generation},
+          {"groups", format_groups(cut.groups)},
           {"pinned", cut.is_pinned},
           {"stored_bytes", cut.stored_bytes},
           {"jobs", convert_to_json(cut.jobs)}};
@@ -30,6 +32,7 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
                          {"flushed_bytes", reply.flushed_bytes},
                          {"redundancy", reply.redundancy},
                          {"interrupted_jobs", reply.interrupted_jobs},
+                         {"unsaved_groups", format_groups(reply.unsaved_groups)},
                          {"unsynced_files", reply.unsynced_files},
                          {"truncated_output_jobs", reply.truncated_output_jobs},
                          {"reason", reply.reason}}};
@@ -37,6 +40,9 @@ Report report_cut(wire::CutKind kind, const wire::CutReplyT& reply) {
     report.text =
         fmt::format("{} completed in {:.2f} s: cut {}, {} flushed, survives the loss of {}\n", get_name(kind),
                     reply.seconds, reply.cut, format_size(reply.flushed_bytes), format_count(reply.redundancy, "disk"));
+  } else if (reply.outcome == wire::CutOutcome::kPartial) {
+    report.exit_code = ExitCode::kFailure;
+    report.text = fmt::format("{} is partial after {:.2f} s: {}\n", get_name(kind), reply.seconds, reply.reason);
   } else {
     const bool is_failed = reply.outcome == wire::CutOutcome::kFailed;
     report.exit_code = is_failed ? ExitCode::kFailure : ExitCode::kOutcomeUnknown;
@@ -90,7 +96,8 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
                 .json = {{"cuts", convert_to_json_array(reply->cuts, convert_summary_to_json)},
                          {"last_cut", convert_cut_to_json(reply->last_cut)}}};
   for (const auto& cut : reply->cuts) {
-    report.text += fmt::format("cut {}: {} of generation {}, {}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
+    report.text += fmt::format("cut {}: {} of generation {}, {}{}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
+                               cut->is_partial ? fmt::format("only {}, ", describe_groups(cut->groups)) : "",
                                format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
                                cut->is_abandoned ? ", abandoned by a restore" : "");
     for (const auto& job : cut->jobs) {

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <ranges>
 
+#include "base/groups.h"
 #include "base/system_error.h"
 #include "cli/child_process.h"
 #include "cli/program_dependencies.h"
@@ -82,7 +83,9 @@ Report report_job(const wire::JobSummaryT& job) {
 struct RestartPoint {
   CutId cut = kNoCut;
   uint64_t step_index = 0;
-  /// The other jobs that were running at the cut.
+  /// The cluster has named groups, so a restore is one of the job's group.
+  bool has_groups = false;
+  /// The other jobs of that group that were running at the cut.
   std::vector<std::string> running_jobs;
 };
 
@@ -112,9 +115,11 @@ std::optional<RestartPoint> find_restart_point(const ClusterDirectory& cluster, 
   for (const auto& cut : std::views::reverse(reply->cuts)) {
     for (const auto& saved : cut->jobs) {
       if (!cut->is_abandoned && saved->id == job.id && !has_ended(*saved)) {
-        RestartPoint point{cut->id, saved->step_index};
+        RestartPoint point{cut->id, saved->step_index,
+                           cut->is_partial || cut->groups.size() > 1 || reply->cuts.back()->is_partial ||
+                               reply->cuts.back()->groups.size() > 1};
         for (const auto& other : cut->jobs) {
-          if (other->id != job.id && other->state == wire::JobState::kRunning) {
+          if (other->id != job.id && other->group == job.group && other->state == wire::JobState::kRunning) {
             point.running_jobs.push_back(other->name);
           }
         }
@@ -136,9 +141,12 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
   if (const std::optional<RestartPoint> point = find_restart_point(cluster, job)) {
     report.json["last_good_cut"] = point->cut;
     report.error += fmt::format(
-        "\nCut {0} holds the job at step {1}. To roll the whole space and every job back to it, fix the program and "
-        "run:\n  floe restore --cut {0} --paused\n  floe resume --accept-program {2}",
-        point->cut, point->step_index, job.name);
+        "\nCut {0} holds the job at step {1}. To roll {3} back to it, fix the program and "
+        "run:\n  floe restore {4}--cut {0} --paused\n  floe resume --accept-program {2}",
+        point->cut, point->step_index, job.name,
+        point->has_groups ? "the regions and jobs of group " + format_group(job.group)
+                          : "the whole space and every job",
+        point->has_groups ? format_group_options({job.group}) + " " : "");
     for (const std::string& name : point->running_jobs) {
       report.error += "\n  floe resume " + name;
     }

@@ -234,7 +234,8 @@ Report report_transfer(std::string text, const std::string& name, const Path& pa
 
 }  // namespace
 
-Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const Path& path) {
+Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const std::string& group,
+                             const Path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat information {};
   if (!file || ::fstat(file.get(), &information) != 0) {
@@ -246,7 +247,7 @@ Result<Report> import_region(const ClusterDirectory& cluster, const std::string&
   }
   catch_interrupts();
   ClusterClient client(cluster);
-  FLOE_RETURN_IF_ERROR(client.attach());
+  FLOE_RETURN_IF_ERROR(client.attach(group));
   const wire::OpenRegionRequestT request{
       .name = name, .size = static_cast<uint64_t>(information.st_size), .must_create = true};
   // This wait ignores signals: only the reply tells whether the region is this command's to delete.

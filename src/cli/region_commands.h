@@ -8,7 +8,8 @@ namespace floe::cli {
 
 /// Creates the region `name` with the size and the bytes of the regular file `path`. The region is marked
 /// incomplete until its last byte is written, and replaces one that an interrupted import has left.
-Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const Path& path);
+Result<Report> import_region(const ClusterDirectory& cluster, const std::string& name, const std::string& group,
+                             const Path& path);
 
 /// Writes the region as of `cut`, or with kNoCut as of one instant now. A regular file is replaced atomically; a pipe
 /// or a device is written in place.

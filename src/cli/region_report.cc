@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/groups.h"
 #include "base/pages.h"
 #include "base/units.h"
 #include "cli/quoting.h"
@@ -53,7 +54,8 @@ std::vector<std::string> describe_regions(const wire::StatusReplyT& status) {
     } else if (const std::string user = describe_former_user(*region, jobs); !user.empty()) {
       first_rows.push_back(fmt::format("region {} has {}, left by {}; `floe delete` frees it", name, size, user));
     } else {
-      last_rows.push_back(fmt::format("region {} has {}", name, size));
+      last_rows.push_back(
+          fmt::format("region {} has {}{}", name, size, region->group.empty() ? "" : ", in group " + region->group));
     }
   }
   first_rows.insert(first_rows.end(), last_rows.begin(), last_rows.end());
@@ -64,6 +66,7 @@ Json convert_regions_to_json(const wire::StatusReplyT& status) {
   return convert_to_json_array(status.regions, [jobs = index_jobs(status)](const wire::RegionT& region) -> Json {
     const std::string user = describe_former_user(region, jobs);
     return {{"name", region.name},
+            {"group", format_group(region.group)},
             {"address", fmt::format("{:#x}", kSpaceAddress + region.first_page * kPageSize)},
             {"size", region.size},
             {"incomplete", region.is_incomplete},

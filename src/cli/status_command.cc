@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/groups.h"
 #include "base/pages.h"
 #include "base/units.h"
 #include "cli/cluster_client.h"
@@ -173,13 +174,33 @@ std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_c
   return text;
 }
 
+static std::string format_group_rows(const wire::StatusReplyT& status) {
+  std::vector<std::string> rows;
+  if (!status.unsaved_groups.empty()) {
+    rows.push_back(
+        fmt::format("the alarm has not saved the last writes of {}", describe_groups(status.unsaved_groups)));
+  }
+  for (const auto& group : status.groups) {
+    std::vector<std::string> jobs;
+    for (const auto& job : status.jobs) {
+      if (job->group == group->name) {
+        jobs.push_back(job->name);
+      }
+    }
+    rows.push_back(fmt::format("group {} has {}{}{}", format_group(group->name),
+                               group->last_cut == kNoCut ? "no cut" : fmt::format("last cut {}", group->last_cut),
+                               jobs.empty() ? "" : "; jobs: ", fmt::join(jobs, ", ")));
+  }
+  return status.groups.size() > 1 ? join_rows(rows) : "";
+}
+
 std::string format_overview(const wire::StatusReplyT& status) {
   std::string text =
       format_protection(status) + format_verdict(status) + format_inactive_nodes(status) + format_redundancy(status);
   text += fmt::format("{} dirty; writers have stalled {:.1f} s\n", format_size(status.dirty_bytes),
                       status.write_stall_seconds);
   text += format_throttle(status);
-  return text + format_jobs(status);
+  return text + format_group_rows(status) + format_jobs(status);
 }
 
 bool is_cancelled(const wire::JobSummaryT& job) {
@@ -211,6 +232,7 @@ Json convert_to_json(const wire::JobSummaryT& job) {
   const bool is_measured = job.steps_per_second > 0;
   const auto& task = job.slowest_task;
   return {{"name", job.name},
+          {"group", format_group(job.group)},
           {"state", get_name(job.state)},
           {"step_index", job.step_index},
           {"task_count", job.task_count},
@@ -232,20 +254,27 @@ Json convert_to_json(const std::vector<std::unique_ptr<wire::JobSummaryT>>& jobs
 }
 
 Json convert_to_json(const wire::StatusReplyT& status) {
-  Json json = {{"state", get_name(status.state)},
-               {"reason", status.reason},
-               {"generation", status.generation},
-               {"last_cut", convert_cut_to_json(status.last_cut)},
-               {"leader", status.leader == NodeId::kNone ? Json() : Json(to_index(status.leader))},
-               {"deadline_seconds", status.deadline_seconds},
-               {"dirty_bytes", status.dirty_bytes},
-               {"predicted_freeze_seconds", status.predicted_freeze_seconds},
-               {"predicted_degraded_freeze_seconds", status.predicted_degraded_freeze_seconds},
-               {"write_stall_seconds", status.write_stall_seconds},
-               {"throttle", status.throttle ? convert_throttle_to_json(*status.throttle) : Json()},
-               {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
-               {"jobs", convert_to_json(status.jobs)},
-               {"regions", convert_regions_to_json(status)}};
+  Json json = {
+      {"state", get_name(status.state)},
+      {"reason", status.reason},
+      {"generation", status.generation},
+      {"last_cut", convert_cut_to_json(status.last_cut)},
+      {"leader", status.leader == NodeId::kNone ? Json() : Json(to_index(status.leader))},
+      {"deadline_seconds", status.deadline_seconds},
+      {"dirty_bytes", status.dirty_bytes},
+      {"predicted_freeze_seconds", status.predicted_freeze_seconds},
+      {"predicted_degraded_freeze_seconds", status.predicted_degraded_freeze_seconds},
+      {"write_stall_seconds", status.write_stall_seconds},
+      {"throttle", status.throttle ? convert_throttle_to_json(*status.throttle) : Json()},
+      {"nodes", convert_to_json_array(status.nodes, convert_node_to_json)},
+      {"jobs", convert_to_json(status.jobs)},
+      {"regions", convert_regions_to_json(status)},
+      {"groups", convert_to_json_array(
+                     status.groups,
+                     [](const wire::GroupStatusT& group) -> Json {
+                       return {{"name", format_group(group.name)}, {"last_cut", convert_cut_to_json(group.last_cut)}};
+                     })},
+      {"unsaved_groups", format_groups(status.unsaved_groups)}};
   add_protection_to_json(status, json);
   return json;
 }

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "base/groups.h"
 #include "client/cancellation_blocker.h"
 #include "client/client.h"
 #include "client/retry.h"
@@ -40,6 +41,11 @@ Number get_task_variable(const char* name) {
 }
 
 Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
+  const char* group_name = std::getenv(kGroupVariable);
+  const Result<std::string> group = group_name == nullptr || *group_name == 0 ? kDefaultGroup : parse_group(group_name);
+  if (!group) {
+    return make_error(ErrorCode::kInvalidArgument, "${}: {}", kGroupVariable, group.error().message);
+  }
   auto connection = NodeConnection::open_and_ping(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto client = std::make_unique<floe_client>();
@@ -47,7 +53,8 @@ Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_pat
 
   const auto reply = client->connection->call<wire::AttachReplyT>(
       wire::AttachRequestT{.job_id = get_task_variable<uint64_t>(kJobIdVariable),
-                           .task_index = get_task_variable<uint32_t>(kTaskIndexVariable)});
+                           .task_index = get_task_variable<uint32_t>(kTaskIndexVariable),
+                           .group = *group});
   FLOE_RETURN_IF_ERROR(reply);
   ipc::Descriptors descriptors = client->connection->take_descriptors();
   if (descriptors.size() != 2) {

@@ -25,20 +25,20 @@ struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixe
 namespace floe {
 namespace {
 
-Result<uint64_t> resolve_cut(NodeConnection& connection, uint64_t cut_id) {
+Result<uint64_t> resolve_cut(NodeConnection& connection, const char* name, uint64_t cut_id) {
   if (cut_id != FLOE_LAST_CUT) {
     return cut_id;
   }
-  const auto reply = connection.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{});
+  const auto reply = connection.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{.region = name});
   FLOE_RETURN_IF_ERROR(reply);
-  if (reply->cuts.empty()) {
+  if (reply->last_cut == kNoCut) {
     return Error{ErrorCode::kNotFound, "there is no completed cut"};
   }
   return reply->last_cut;
 }
 
 Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {
-  Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), cut_id);
+  Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), name, cut_id);
   while (cut) {
     snapshot.cut_id = *cut;
     const auto reply =
@@ -49,8 +49,8 @@ Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) 
       return Ok{};
     }
     if (reply.has_error(ErrorCode::kNotFound)) {
-      cut =
-          resolve_cut(*snapshot.connection.load(), cut_id);  // The last cut may have expired between the two requests.
+      cut = resolve_cut(*snapshot.connection.load(), name,
+                        cut_id);  // The last cut may have expired between the two requests.
     }
     if (cut && *cut == snapshot.cut_id) {
       return reply.error();

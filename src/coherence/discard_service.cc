@@ -56,9 +56,13 @@ void DiscardService::advance_discard(const std::shared_ptr<ChunkDiscard>& discar
   const auto retry = [this, discard] { advance_discard(discard); };
   while (is_connected(discard->client)) {
     const PageRun window = discard->remaining_pages;
+    const PageIndex page = window.count > 0 ? window.first : window.first - 1;
+    if (const Result<> check = access_.check_access(discard->client, page); !check) {
+      return discard->promise.set(check);
+    }
     // A grant can arrive after the lease has ended, so the acknowledgement needs admission too.
     const bool needs_ownership = window.count > 0 && !pages_.table[window.first].is_owned();
-    if (!access_.admits_write(discard->client, needs_ownership)) {
+    if (!access_.admits_write(discard->client, page, needs_ownership)) {
       count_probe<"coherence.discard_waits_for_admission">();
       return access_.wait_for_admission(retry);
     }

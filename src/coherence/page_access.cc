@@ -35,6 +35,9 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
     }));
     return;
   }
+  if (const Result<> check = request->client ? check_access_(*request->client, page) : Ok{}; !check) {
+    return complete(*request, check.error());
+  }
   const PageRun window{page, std::min({request->window.count, region_page_count, get_chunk_end(page) - page,
                                        kMaxRunPageCount, divide_rounding_up(pages_.frames.get_limit(), 16)})};
 
@@ -44,7 +47,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
   };
   const bool is_client_write = request->client && access == Access::kWrite &&
                                (level_ < StopLevel::kWritesStopped || allows_access(page, pages_.table[page]));
-  if (!pages_.mapping.has_lease() || (is_client_write && !may_write_(*request->client))) {
+  if (!pages_.mapping.has_lease() || (is_client_write && !may_write_(*request->client, page))) {
     return add_stopped_request(std::move(request));
   }
 
@@ -189,9 +192,9 @@ void PageAccess::retry_stopped_requests() {
   }
 }
 
-bool PageAccess::admits_write(ClientId client, bool needs_ownership) {
+bool PageAccess::admits_write(ClientId client, PageIndex page, bool needs_ownership) {
   return level_ < (needs_ownership ? StopLevel::kTransfersStopped : StopLevel::kWritesStopped) &&
-         pages_.mapping.has_lease() && may_write_(client);
+         pages_.mapping.has_lease() && may_write_(client, page);
 }
 
 void PageAccess::add_stopped_request(std::shared_ptr<AccessRequest> request) {

@@ -56,11 +56,14 @@ class PageAccess : public AsyncScope {
   Future<> validate_range(uint64_t offset, uint64_t size);
 
   /// A write by a client waits until `may_write` allows it.
-  void set_write_gate(Function<bool(ClientId)> may_write) { may_write_ = std::move(may_write); }
+  void set_write_gate(Function<bool(ClientId, PageIndex)> may_write) { may_write_ = std::move(may_write); }
+  /// An access by a client fails with the error of `check`.
+  void set_access_check(Function<Result<>(ClientId, PageIndex)> check) { check_access_ = std::move(check); }
+  Result<> check_access(ClientId client, PageIndex page) { return check_access_(client, page); }
   /// Retries the requests that wait for a stop to end, for the lease or for the write gate.
   void retry_stopped_requests();
   /// For a write that bypasses `acquire`: whether the stop level, the lease and the write gate allow it now.
-  bool admits_write(ClientId client, bool needs_ownership);
+  bool admits_write(ClientId client, PageIndex page, bool needs_ownership);
   /// Runs `retry` once `admits_write` may have changed.
   void wait_for_admission(Callback retry) { admission_waiters_.push_back(std::move(retry)); }
 
@@ -91,7 +94,10 @@ class PageAccess : public AsyncScope {
   Requester& requester_;
   const GrantWindow& grants_;
   const RegionMap& regions_;
-  Function<bool(ClientId)> may_write_ = [](ClientId /*client*/) { return true; };
+  Function<bool(ClientId, PageIndex)> may_write_ = [](ClientId /*client*/, PageIndex /*page*/) { return true; };
+  Function<Result<>(ClientId, PageIndex)> check_access_ = [](ClientId /*client*/, PageIndex /*page*/) {
+    return Result<>(Ok{});
+  };
   StopLevel level_ = StopLevel::kAllStopped;
   bool is_write_protected_ = true;
   uint64_t started_protection_count_ = 0;

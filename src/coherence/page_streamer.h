@@ -20,8 +20,8 @@ class PageStreamer : public AsyncScope {
   PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
                const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback);
 
-  /// Pages of a job become owned by this node only once `may_write(job_id)` returns true.
-  void set_write_gate(Function<bool(uint64_t)> may_write) { may_write_ = std::move(may_write); }
+  /// Pages of a job become owned by this node only once `may_write(job_id, page)` returns true.
+  void set_write_gate(Function<bool(uint64_t, PageIndex)> may_write) { may_write_ = std::move(may_write); }
   void set_deadline(Duration deadline) { deadline_ = deadline; }
   /// Completes when no stream leaves this node.
   Future<> wait_for_streams();
@@ -81,7 +81,7 @@ class PageStreamer : public AsyncScope {
   const RegionMap& regions_;
   const WorkingSets& working_sets_;
   Writeback& writeback_;
-  Function<bool(uint64_t)> may_write_ = [](uint64_t /*job_id*/) { return false; };
+  Function<bool(uint64_t, PageIndex)> may_write_ = [](uint64_t /*job_id*/, PageIndex /*page*/) { return false; };
   std::map<uint64_t, Plan> deferred_plan_by_job_;
   std::deque<Batch> queued_batches_;
   std::vector<Batch> withheld_batches_;

@@ -81,6 +81,17 @@ Future<> Space::reset_directory(Epoch epoch, std::vector<NodeId> nodes) {
   return reassignment_.reset(message_generation, std::move(nodes));
 }
 
+Future<> Space::discard_pages(Epoch epoch, std::vector<PageRun> ranges) {
+  for (const PageRun range : ranges) {
+    co_await pages_.write_protect_gradually(range);
+    if (epoch != pages_.directory_epoch) {
+      co_return make_error(ErrorCode::kConflict, "the directory has been reset again since epoch {}", epoch);
+    }
+    delete_pages(range);
+  }
+  co_return co_await cache_.wait_for_deletions();
+}
+
 void Space::delete_pages(PageRun range) {
   predictor_.discard_moves_in_flight();
   pages_.write_protect(range);

@@ -33,6 +33,8 @@ class Space : public AsyncScope {
   /// requests, read copies, copy sets and the directory. Messages sent before the sender's own reset to `epoch` are
   /// refused from now on. The node is at kAllStopped, and no page is on its way to a new owner.
   Future<> reset_directory(Epoch epoch, std::vector<NodeId> nodes);
+  /// Deletes the pages of `ranges`, which are whole chunks, unless another reset follows that to `epoch` first.
+  Future<> discard_pages(Epoch epoch, std::vector<PageRun> ranges);
   Epoch get_directory_epoch() const { return pages_.directory_epoch; }
 
   /// Dirty pages cannot be evicted, so they must leave some frames for reads.

@@ -107,55 +107,14 @@ bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& membe
 }
 
 CutId get_last_cut(const ClusterRecord& record) {
-  return record.previous_base_cut != kNoCut ? record.previous_base_cut : record.base_cut;
+  CutId cut = get_group(record, kDefaultGroup).get_last_cut();
+  for (const auto& group : record.groups) {
+    cut = std::max(cut, GroupState(group->name, *group).get_last_cut());
+  }
+  return cut;
 }
 
 CutId get_newest_cut(const ClusterRecord& record) { return record.cuts.empty() ? kNoCut : record.cuts.back()->id; }
-
-Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut) {
-  if (const wire::StoredCutT* stored = find_cut(record, cut == kNoCut ? get_last_cut(record) : cut)) {
-    return *stored;
-  }
-  if (record.cuts.empty()) {
-    return make_error(ErrorCode::kNotFound, "the cluster has no completed cut");
-  }
-  std::vector<CutId> retained_ids;
-  retained_ids.reserve(record.cuts.size());
-  for (const auto& stored : record.cuts) {
-    retained_ids.push_back(stored->id);
-  }
-  return make_error(ErrorCode::kNotFound, "cut {} is not a retained, completed cut; those are {}", cut,
-                    fmt::join(retained_ids, ", "));
-}
-
-bool is_after_base_cut(const ClusterRecord& record, Epoch epoch) {
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  return epoch != 0 && (cut == nullptr || epoch >= cut->epoch);
-}
-
-bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node) {
-  return is_after_base_cut(record, find_member(record, node)->change_epoch);
-}
-
-bool can_resume_job(const ClusterRecord& record, uint64_t job_id) {
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  return cut != nullptr && std::ranges::any_of(cut->jobs, [job_id](const auto& job) {
-           return job->id == job_id &&
-                  (job->state == wire::JobState::kRunning || job->state == wire::JobState::kPaused);
-         });
-}
-
-const wire::JobWrite* find_irreplaceable_job_write(const ClusterRecord& record) {
-  // A job writes while the first cut that holds it is being flushed, so that is decided only now.
-  const auto found = std::ranges::find_if(record.job_writes, [&](const wire::JobWrite& write) {
-    return is_after_base_cut(record, write.epoch()) && !can_resume_job(record, write.job_id());
-  });
-  return found == record.job_writes.end() ? nullptr : &*found;
-}
-
-bool has_irreplaceable_write(const ClusterRecord& record) {
-  return is_after_base_cut(record, record.plain_write_epoch) || find_irreplaceable_job_write(record) != nullptr;
-}
 
 Duration get_max_lease_time(const ClusterRecord& record) {
   return get_lease_time(record.node_timeout_seconds > 0 ? from_seconds(record.node_timeout_seconds) : kForever,

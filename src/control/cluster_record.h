@@ -10,18 +10,18 @@
 #include "base/duration.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "control/group_record.h"
 #include "store/placement.h"
 #include "wire/cluster_record.fbs.h"
 
 namespace floe {
-
-using ClusterRecord = wire::ClusterRecordT;
 
 /// Leaves room for epochs that only absent nodes have seen.
 inline constexpr Epoch kEpochGap = 16;
 
 /// Each `find` function returns null if there is no such element.
 wire::MemberT* find_member(const ClusterRecord& record, NodeId node);
+/// Returns the first part of `cut`.
 wire::StoredCutT* find_cut(const ClusterRecord& record, CutId cut);
 const wire::RegionT* find_region(const std::vector<std::unique_ptr<wire::RegionT>>& regions, std::string_view name);
 wire::MemberT& find_or_add_member(ClusterRecord& record, NodeId node);
@@ -60,25 +60,10 @@ bool is_holder_or_controller(const ClusterRecord& record, NodeId node);
 /// Whether `member` has been dropped, and the fragments on its disk have not all been rebuilt on other disks.
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member);
 
-/// The cut that was last saved or restored, and that a power-on restores.
+/// The newest of the cuts that the groups have last saved or restored, and that a power-on restores.
 CutId get_last_cut(const ClusterRecord& record);
 /// The completed cut with the highest id, which a restore of an older cut may have abandoned.
 CutId get_newest_cut(const ClusterRecord& record);
-/// Returns the retained cut `cut`, or the last cut for kNoCut, or an error that lists the retained cuts.
-Result<wire::StoredCutT> select_cut(const ClusterRecord& record, CutId cut);
-
-/// Whether the base cut lacks what was written after the stop point of `epoch`. An `epoch` of 0 stands for no write.
-bool is_after_base_cut(const ClusterRecord& record, Epoch epoch);
-/// Whether the member `node` is *marked*: it may hold a page that neither the base cut nor a published manifest has.
-bool has_changed_since_base_cut(const ClusterRecord& record, NodeId node);
-
-/// Whether a restore of the base cut would let the job run again.
-bool can_resume_job(const ClusterRecord& record, uint64_t job_id);
-
-/// Finds a write since the base cut by a job that this cut cannot resume.
-const wire::JobWrite* find_irreplaceable_job_write(const ClusterRecord& record);
-/// Whether a plain client, or a job that the base cut cannot resume, may have written since that cut.
-bool has_irreplaceable_write(const ClusterRecord& record);
 
 /// No leader of the generation grants a longer lease, whatever its own node timeout.
 Duration get_max_lease_time(const ClusterRecord& record);

@@ -51,6 +51,10 @@ std::vector<Extent> take_extents(std::span<const Extent>& extents, uint64_t page
   return taken_extents;
 }
 
+PageRun get_range_pages(const wire::PageRange& range) {
+  return intersect_runs({range.first_page(), std::min(range.page_count(), kSpacePageCount)}, kWholeSpace);
+}
+
 struct ManifestTotals {
   OwnershipChecksum owned;
   OwnershipChecksum directory;
@@ -122,7 +126,9 @@ Future<wire::OwnershipSummaryT> CutAgent::check_ownership() {
 Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureRequestT request) {
   co_await participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
   if (request.file_measurement_seconds > 0) {
-    co_await participant_.get_jobs().measure_files(from_seconds(request.file_measurement_seconds));
+    GroupScope groups;
+    std::ranges::transform(request.groups, std::back_inserter(groups), &wire::CapturedGroupT::name);
+    co_await participant_.get_jobs().measure_files(from_seconds(request.file_measurement_seconds), groups);
   }
   co_await participant_.get_space().get_access().wait_for_protection();
   co_return co_await capture(request);
@@ -134,10 +140,13 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
   co_await participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
   Space& space = participant_.get_space();
   const uint64_t protection_number = co_await space.get_access().get_protection_number();
-  const PageRun range{request.first_page, request.page_count};
-  if (space.get_directory().has_open_transfers(range)) {
-    co_return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
-                         messenger_.get_self());
+  for (const auto& group : request.groups) {
+    for (const wire::PageRange& range : group->ranges) {
+      if (space.get_directory().has_open_transfers(get_range_pages(range))) {
+        co_return make_error(ErrorCode::kUnavailable, "node {} has an open transfer with a node that did not stop",
+                             messenger_.get_self());
+      }
+    }
   }
   Writeback& writeback = space.get_writeback();
   const bool is_cut = !request.is_image;
@@ -154,18 +163,29 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
   Future<FlushedPages> pages = writeback.begin_capture();
   OwnershipChecksum owned;
   OwnershipChecksum directory;
-  std::vector<wire::DirectoryExtent> directory_extents;
-  directory_extents.reserve(is_cut ? space.get_directory().get_max_extent_count() : 0);
-  LocalPages::SliceVisitor capture_slice = [&](PageRun slice) -> Result<> {
+  std::vector<GroupCapture> groups;
+  const auto capture_slice = [&](PageRun slice) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_uninterrupted());
     writeback.capture_pages(slice);
+    const uint64_t previous_count = owned.page_count;
     const auto extents = add_ownership(space, messenger_.get_self(), slice, owned, directory);
+    groups.back().page_count += owned.page_count - previous_count;
     if (is_cut) {
-      std::ranges::copy(extents, std::back_inserter(directory_extents));
+      std::ranges::copy(extents, std::back_inserter(groups.back().directory));
     }
     return Ok{};
   };
-  Result<> result = co_await space.get_directory().for_each_slice(range, std::move(capture_slice)).as_result();
+  Result<> result = Ok{};
+  for (const auto& group : request.groups) {
+    groups.emplace_back().ranges = group->ranges;
+    groups.back().directory.reserve(is_cut && request.groups.size() == 1 ? space.get_directory().get_max_extent_count()
+                                                                         : 0);
+    for (size_t index = 0; result && index < group->ranges.size(); ++index) {
+      result = co_await space.get_directory()
+                   .for_each_slice(get_range_pages(group->ranges[index]), capture_slice)
+                   .as_result();
+    }
+  }
   if (result = result ? check_uninterrupted() : result; !result) {
     count_probe<"control.capture_interrupted">();
     if (capture_number == capture_count_) {
@@ -174,36 +194,67 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
     co_return result.error();
   }
   count_probe<"control.capture">();
-  JobCapture jobs = is_cut ? participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes()) : JobCapture();
   wire::OwnershipSummaryT summary = make_summary(owned, directory);
-  summary.has_unheld_job = jobs.has_unheld_job;
+  for (size_t index = 0; is_cut && index < groups.size(); ++index) {
+    const std::string& name = request.groups[index]->name;
+    groups[index].jobs = participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes(), {name});
+    groups[index].keeps_changing = participant_.get_write_recorder().handle_capture(name);
+    summary.has_unheld_job |= groups[index].jobs.has_unheld_job;
+  }
   writeback.seal_capture();
-  flush_.emplace(request.epoch, flush(std::move(pages), std::move(directory_extents), std::move(jobs),
-                                      is_cut && participant_.get_write_recorder().handle_capture()));
+  flush_.emplace(request.epoch, flush(std::move(pages), std::move(groups)));
   co_return summary;
 }
 
-Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
-                                          JobCapture jobs, bool keeps_changing) {
+Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<GroupCapture> groups) {
   FlushedPages flushed = co_await std::move(pages);
   spdlog::debug("the cut is writing this node's manifest");
+  std::vector<std::vector<wire::OwnedExtent>> extents_by_group(groups.size());
+  if (groups.size() == 1) {
+    extents_by_group.front() = std::move(flushed.extents);
+    groups.front().stored_page_count = flushed.stored_page_count;
+  } else {
+    std::map<PageIndex, size_t> index_by_first_page;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      for (const wire::PageRange& range : groups[index].ranges) {
+        index_by_first_page[range.first_page()] = index;
+      }
+    }
+    for (const wire::OwnedExtent& extent : flushed.extents) {
+      const size_t index = std::prev(index_by_first_page.upper_bound(extent.first_page()))->second;
+      extents_by_group[index].push_back(extent);
+      groups[index].stored_page_count += extent.location().stripe() == 0 ? 0 : extent.page_count();
+    }
+  }
+  std::vector<Future<wire::FlushedGroupT>> flushes;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    flushes.push_back(flush_group(std::move(groups[index]), std::move(extents_by_group[index])));
+  }
   wire::FlushReplyT reply;
-  reply.keeps_changing = keeps_changing;
+  for (Future<wire::FlushedGroupT>& pending : flushes) {
+    wire::FlushedGroupT group = co_await std::move(pending);
+    reply.groups.push_back(std::make_unique<wire::FlushedGroupT>(std::move(group)));
+  }
   reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
-  reply.stored_bytes = flushed.stored_page_count * kPageSize;
-  for (wire::JobSummaryT& job : jobs.jobs) {
+  reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
+  co_return std::move(reply);
+}
+
+Future<wire::FlushedGroupT> CutAgent::flush_group(GroupCapture group, std::vector<wire::OwnedExtent> extents) {
+  wire::FlushedGroupT reply;
+  reply.keeps_changing = group.keeps_changing;
+  reply.page_count = group.page_count;
+  reply.stored_bytes = group.stored_page_count * kPageSize;
+  for (wire::JobSummaryT& job : group.jobs.jobs) {
     reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
   }
-
-  const std::string_view snapshot = jobs.snapshot.as_text();
-  wire::ManifestT manifest{.owned = std::move(flushed.extents),
-                           .directory = std::move(directory),
-                           .jobs = {snapshot.begin(), snapshot.end()}};
+  const std::string_view snapshot = group.jobs.snapshot.as_text();
+  wire::ManifestT manifest{
+      .owned = std::move(extents), .directory = std::move(group.directory), .jobs = {snapshot.begin(), snapshot.end()}};
   if (manifest != wire::ManifestT()) {
     wire::BlobT blob = co_await write_manifest(participant_.get_store(), std::move(manifest));
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
   }
-  reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
   co_return std::move(reply);
 }
 

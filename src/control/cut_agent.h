@@ -14,6 +14,15 @@ class CutAgent : public AsyncScope {
            FileSyncAgent& files);
 
  private:
+  /// What a capture has taken of one group, besides its pages.
+  struct GroupCapture {
+    std::vector<wire::PageRange> ranges;
+    std::vector<wire::DirectoryExtent> directory;
+    JobCapture jobs;
+    bool keeps_changing = false;
+    uint64_t page_count = 0;
+    uint64_t stored_page_count = 0;
+  };
   struct Flush {
     Epoch epoch;
     Future<wire::FlushReplyT> reply;
@@ -22,8 +31,8 @@ class CutAgent : public AsyncScope {
   Future<wire::OwnershipSummaryT> check_ownership();
   Future<wire::OwnershipSummaryT> measure_and_capture(wire::CaptureRequestT request);
   Future<wire::OwnershipSummaryT> capture(wire::CaptureRequestT request);
-  Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<wire::DirectoryExtent> directory,
-                                  JobCapture jobs, bool keeps_changing);
+  Future<wire::FlushReplyT> flush(Future<FlushedPages> pages, std::vector<GroupCapture> groups);
+  Future<wire::FlushedGroupT> flush_group(GroupCapture group, std::vector<wire::OwnedExtent> extents);
   Future<wire::FlushReplyT> finish_flush(wire::FlushRequestT request);
   Future<> load_manifests(wire::LoadManifestsRequestT request);
   Future<> restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent> owned,

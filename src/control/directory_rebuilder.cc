@@ -19,6 +19,8 @@ Future<> flush_links(wire::Messenger& messenger, const std::vector<NodeId>& node
 
 DirectoryRebuilder::DirectoryRebuilder(wire::Router& router, const Replica& replica, Participant& participant)
     : messenger_(router, participant.get_generation()), replica_(replica), participant_(participant) {
+  messenger_.serve<wire::EndGroupsRequestT>(
+      [this](NodeId /*leader*/, auto request) { return end_groups(std::move(request)); });
   messenger_.serve<wire::SuspendTransfersRequestT>(
       [this](NodeId leader, auto request) { return suspend_transfers(leader, std::move(request)); });
   messenger_.serve<wire::FlushLinkRequestT>([](NodeId /*sender*/, auto /*request*/) -> Future<> { return Ok{}; });
@@ -45,6 +47,18 @@ Result<> DirectoryRebuilder::check_attempt(Epoch epoch, bool is_reset) const {
   return participant_.check_stopped(participant_.get_directive().epoch, StopLevel::kAllStopped);
 }
 
+// A controller may adopt a record that is then lost with its ensemble, so only this request ends a group.
+Future<> DirectoryRebuilder::end_groups(wire::EndGroupsRequestT request) {
+  const bool has_jobs = co_await participant_.end_groups(request.rollback_version);
+  unflushed_rollback_version_ = has_jobs || unflushed_rollback_version_ != 0 ? request.rollback_version : 0;
+  if (unflushed_rollback_version_ != 0) {
+    co_await flush_links(messenger_, request.nodes, kForever);
+    unflushed_rollback_version_ =
+        unflushed_rollback_version_ == request.rollback_version ? 0 : unflushed_rollback_version_;
+  }
+  co_return co_await participant_.get_jobs().wait_for_killed_processes();
+}
+
 Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request) {
   co_await participant_.accept_directive(leader, *request.directive);
   co_await check_attempt(request.epoch, false);
@@ -58,12 +72,20 @@ Future<> DirectoryRebuilder::suspend_transfers(NodeId leader, wire::SuspendTrans
 }
 
 Future<> DirectoryRebuilder::reset_directory(wire::ResetDirectoryRequestT request) {
-  FLOE_RETURN_IF_ERROR(validate_homes(request.homes));
-  FLOE_RETURN_IF_ERROR(check_attempt(request.epoch, false));
+  co_await validate_homes(request.homes);
+  co_await check_attempt(request.epoch, false);
   Space& space = participant_.get_space();
+  const ClusterRecord& record = replica_.get_record();
+  std::vector<std::string> groups = list_rolling_back_groups(record);
+  // A later attempt, of which this node has only the record, may roll more groups back.
+  std::erase_if(groups, [&](const std::string& group) {
+    return participant_.get_groups().get_rollback_version(group) != get_group(record, group).rollback_version;
+  });
+  const std::vector<PageRun> ranges = groups.empty() ? std::vector<PageRun>() : list_group_chunks(record, groups);
+  const std::vector<NodeId> members = list_members(record, [](const wire::MemberT& /*member*/) { return true; });
   space.set_homes(std::move(request.homes));
-  return space.reset_directory(
-      request.epoch, list_members(replica_.get_record(), [](const wire::MemberT& /*member*/) { return true; }));
+  co_await space.reset_directory(request.epoch, members);
+  co_return co_await space.discard_pages(request.epoch, ranges);
 }
 
 Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
@@ -80,6 +102,9 @@ Future<> DirectoryRebuilder::adopt_unowned(wire::AdoptUnownedRequestT request) {
     co_await check_attempt(request.epoch, true);
     co_await participant_.get_space().get_reassignment().adopt_unowned(std::move(manifest.owned));
     co_await check_attempt(request.epoch, true);
+    if (request.rollback_version < participant_.get_groups().get_rollback_version(request.group)) {
+      co_return make_error(ErrorCode::kConflict, "group {} has begun a later rollback", format_group(request.group));
+    }
     const Buffer snapshot = Buffer::copy_from(std::as_bytes(std::span(manifest.jobs)));
     co_await participant_.get_jobs().restore_jobs(snapshot, request.is_paused, request.job_names);
   }

@@ -16,6 +16,7 @@ class DirectoryRebuilder : public AsyncScope {
   /// Fails unless the node is stopped, and `epoch` is that of a new attempt or, if `is_reset`, of the current one.
   Result<> check_attempt(Epoch epoch, bool is_reset) const;
 
+  Future<> end_groups(wire::EndGroupsRequestT request);
   Future<> suspend_transfers(NodeId leader, wire::SuspendTransfersRequestT request);
   Future<> reset_directory(wire::ResetDirectoryRequestT request);
   Future<> adopt_unowned(wire::AdoptUnownedRequestT request);
@@ -25,6 +26,8 @@ class DirectoryRebuilder : public AsyncScope {
   wire::Messenger messenger_;
   const Replica& replica_;
   Participant& participant_;
+  /// Not 0 while the last messages of ended jobs may be on their way: the rollback whose request flushes them.
+  uint64_t unflushed_rollback_version_ = 0;
 };
 
 }  // namespace floe

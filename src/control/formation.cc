@@ -605,13 +605,18 @@ ClusterRecord Formation::make_first_record(const ProbeReplies& promises, uint64_
   const bool may_lack_marks = 2 * count_witnesses(record, promises) < record.controllers.size();
   // Only the first plain write since the base cut is sealed before it is granted, and only on controllers. That is all
   // that a power-on needs, but a generation that continues relies on the later ones too.
-  if (record.plain_write_epoch != 0 && (may_lack_marks || is_after_base_cut(record, record.plain_write_epoch)) &&
-      std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
-    record.plain_write_epoch = std::max(record.plain_write_epoch, record.epoch);
+  for (const std::string& group : list_groups(record)) {
+    Epoch& write_epoch = find_or_add_group(record, group).plain_write_epoch;
+    if (write_epoch != 0 && (may_lack_marks || is_after_base_cut(record, group, write_epoch)) &&
+        std::ranges::any_of(std::views::values(promises), &wire::ProbeReplyT::is_generation_member)) {
+      write_epoch = std::max(write_epoch, record.epoch);
+    }
   }
   if (may_lack_marks) {
-    for (const auto& member : record.members) {
-      member->change_epoch = std::max(member->change_epoch, record.epoch);
+    for (const std::string& group : list_groups(record)) {
+      for (const auto& member : record.members) {
+        raise_change_epoch(record, group, member->id, record.epoch);
+      }
     }
     if (record.mode == wire::Mode::kRunning && !record.is_reassigning) {
       record.is_reassigning = true;

@@ -19,6 +19,16 @@ bool can_take_job(const ClusterRecord& record, NodeId node) {
          !contains_node(record.dropping_nodes, node);
 }
 
+const wire::JobSummaryT* find_base_cut_job(const ClusterRecord& record, const std::string& group,
+                                           const std::string& name) {
+  const wire::StoredCutT* cut = find_base_cut(record, group);
+  if (cut == nullptr) {
+    return nullptr;
+  }
+  const auto found = std::ranges::find(cut->jobs, name, &wire::JobSummaryT::name);
+  return found == cut->jobs.end() ? nullptr : found->get();
+}
+
 wire::JobLocationT& find_or_add_location(ClusterRecord& record, const std::string& name) {
   auto found = find_lower_bound(record.job_locations, name);
   if (found == record.job_locations.end() || (*found)->name != name) {
@@ -35,10 +45,12 @@ const wire::JobLocationT* find_job_location(const ClusterRecord& record, std::st
   return found != record.job_locations.end() && (*found)->name == name ? found->get() : nullptr;
 }
 
-std::vector<NodeId> list_job_homes(const ClusterRecord& record) {
+std::vector<NodeId> list_job_homes(const ClusterRecord& record, const GroupScope& groups) {
   std::set<NodeId> homes;
   for (const auto& location : record.job_locations) {
-    homes.insert(location->home);
+    if (includes_group(groups, location->group)) {
+      homes.insert(location->home);
+    }
   }
   return {homes.begin(), homes.end()};
 }
@@ -49,16 +61,48 @@ bool is_used_by_jobs(const ClusterRecord& record, NodeId node) {
   });
 }
 
-bool has_job_progress(const ClusterRecord& record, NodeId node) {
-  return std::ranges::any_of(record.job_locations, [&](const auto& location) {
-    return location->home == node ? !location->hosts.empty() || is_after_base_cut(record, location->change_epoch)
-                                  : contains_node(location->hosts, node) && !contains_node(location->idle_hosts, node);
-  });
+std::vector<std::string> list_changed_groups(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
+  std::set<std::string> groups;
+  for (const NodeId node : nodes) {
+    for (const std::string& group : list_groups(record)) {
+      if (has_changed_group(record, group, node)) {
+        groups.insert(group);
+      }
+    }
+    for (const auto& location : record.job_locations) {
+      if (location->home == node
+              ? !location->hosts.empty() || is_after_base_cut(record, location->group, location->change_epoch)
+              : contains_node(location->hosts, node) && !contains_node(location->idle_hosts, node)) {
+        groups.insert(location->group);
+      }
+    }
+  }
+  return {groups.begin(), groups.end()};
+}
+
+// A cut that is being saved holds the other job as finished only if the base cut does.
+Result<> check_job_name_unclaimed(const ClusterRecord& record, const std::string& name, const std::string& group) {
+  const wire::JobLocationT* location = find_job_location(record, name);
+  for (const std::string& other_group : list_groups(record)) {
+    const wire::JobSummaryT* saved = find_base_cut_job(record, other_group, name);
+    const bool is_live = location != nullptr && location->group == other_group;
+    if (other_group != group && ((saved != nullptr && saved->state < wire::JobState::kDone) ||
+                                 (is_live && (saved == nullptr || saved->id != location->job_id)))) {
+      return make_error(ErrorCode::kConflict,
+                        "job '{0}' belongs to group {1} until a cut holds it as finished: choose another name, or run "
+                        "`floe checkpoint --group {1}`",
+                        name, format_group(other_group));
+    }
+  }
+  return Ok{};
 }
 
 Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLocationRequestT& request) {
   const wire::JobLocationT* found = find_job_location(record, request.name);
   const wire::JobLocationT previous = found != nullptr ? *found : wire::JobLocationT();
+  if (request.home != NodeId::kNone) {
+    FLOE_RETURN_IF_ERROR(check_not_rolled_back(record, request.group, request.rollback_version));
+  }
   if (previous.version != request.expected_version) {
     return Ok{};
   }
@@ -82,23 +126,34 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
   location.idle_hosts = request.idle_hosts;
   location.job_id = request.job_id;
   location.task_count = request.task_count;
+  location.group = find_or_add_group(record, request.group).name;
   if (request.is_changed || previous.hosts != request.hosts) {
     location.change_epoch = record.epoch;
   }
   return Ok{};
 }
 
-void reset_job_locations(ClusterRecord& record) {
-  record.job_locations.clear();
-  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut); cut != nullptr && !record.homes.empty()) {
-    HomeMap homes;
-    homes.set_homes(record.homes);
-    for (const auto& job : cut->jobs) {
-      wire::JobLocationT& location = find_or_add_location(record, job->name);
-      location.version = record.version + 1;
-      location.home = homes.get_job_home(job->name);
-      location.job_id = job->id;
-      location.task_count = job->task_count;
+void reset_job_locations(ClusterRecord& record, const GroupScope& groups, std::vector<NodeId> homes, bool is_orphaned) {
+  std::erase_if(record.job_locations, [&](const auto& location) { return includes_group(groups, location->group); });
+  if (homes.empty()) {
+    return;
+  }
+  HomeMap home_map;
+  home_map.set_homes(std::move(homes));
+  std::vector<wire::StoredCutT> cuts = list_base_cuts(record);
+  std::erase_if(cuts, [&](const wire::StoredCutT& cut) { return !includes_group(groups, cut.group); });
+  std::ranges::sort(cuts, std::greater(), &wire::StoredCutT::id);
+  for (const wire::StoredCutT& cut : cuts) {
+    for (const auto& job : cut.jobs) {
+      if (job->state < wire::JobState::kDone || find_job_location(record, job->name) == nullptr) {
+        find_or_add_location(record, job->name) = {.name = job->name,
+                                                   .version = record.version + 1,
+                                                   .home = home_map.get_job_home(job->name),
+                                                   .is_orphaned = is_orphaned,
+                                                   .job_id = job->id,
+                                                   .task_count = job->task_count,
+                                                   .group = cut.group};
+      }
     }
   }
 }
@@ -115,11 +170,10 @@ void remove_lost_hosts(ClusterRecord& record, const std::vector<NodeId>& lost_no
 }
 
 void orphan_jobs(ClusterRecord& record, const std::vector<NodeId>& lost_nodes, std::vector<NodeId> homes) {
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
   // The creation of a job that is neither in the base cut nor recorded as changed has not been acknowledged.
   std::erase_if(record.job_locations, [&](const auto& location) {
     return contains_node(lost_nodes, location->home) &&
-           (cut == nullptr || std::ranges::count(cut->jobs, location->name, &wire::JobSummaryT::name) == 0);
+           find_base_cut_job(record, location->group, location->name) == nullptr;
   });
   HomeMap home_map;
   home_map.set_homes(std::move(homes));
@@ -132,10 +186,10 @@ void orphan_jobs(ClusterRecord& record, const std::vector<NodeId>& lost_nodes, s
   }
 }
 
-std::vector<std::string> list_orphaned_jobs(const ClusterRecord& record) {
+std::vector<std::string> list_orphaned_jobs(const ClusterRecord& record, const std::string& group) {
   std::vector<std::string> names;
   for (const auto& location : record.job_locations) {
-    if (location->is_orphaned) {
+    if (location->is_orphaned && location->group == group) {
       names.push_back(location->name);
     }
   }

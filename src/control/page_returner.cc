@@ -104,7 +104,7 @@ Result<NodeId> PageReturner::choose_receiver() const {
   std::map<std::pair<bool, bool>, std::vector<NodeId>> nodes_by_cost;
   for (const NodeId node : list_active_nodes(record)) {
     if (!find_member(record, node)->is_battery) {
-      const bool is_needed = has_changed_since_base_cut(record, node) || has_job_progress(record, node);
+      const bool is_needed = !list_changed_groups(record, {node}).empty();
       nodes_by_cost[{!is_needed, contains_node(record.controllers, node)}].push_back(node);
     }
   }
@@ -115,22 +115,27 @@ Result<NodeId> PageReturner::choose_receiver() const {
   return nodes[(to_index(messenger_.get_self()) + failure_count_) % nodes.size()];
 }
 
-bool PageReturner::may_take_pages() {
+bool PageReturner::may_take_pages(const std::string& group) {
   const wire::DirectiveT& directive = participant_.get_directive();
   return directive.stop_level == static_cast<uint8_t>(StopLevel::kRunning) &&
          !contains_node(directive.closed_nodes, messenger_.get_self()) &&
          !contains_node(directive.departing_nodes, messenger_.get_self()) &&
-         participant_.get_write_recorder().may_change_node();
+         participant_.get_write_recorder().may_change_node(group);
 }
 
 Future<> PageReturner::take_pages(wire::TakePagesRequestT request) {
   co_await validate_extents(request.runs);
-  co_await participant_.get_write_recorder().record_node_change();
+  for (const wire::DirectoryExtent& run : request.runs) {
+    co_await participant_.get_space().get_access().validate_range(run.first_page() * kPageSize, 1).as_result();
+    co_await participant_.get_write_recorder().record_node_change(
+        participant_.get_groups().get_page_group(run.first_page()));
+  }
   std::deque<Future<>> transfers;
   for (auto run = request.runs.begin(); run != request.runs.end() || !transfers.empty(); transfers.pop_front()) {
     for (; run != request.runs.end() && transfers.size() < kMaxConcurrentRunCount; ++run) {
-      transfers.push_back(
-          participant_.get_space().get_mover().acquire_pages(get_run(*run), [this] { return may_take_pages(); }));
+      transfers.push_back(participant_.get_space().get_mover().acquire_pages(
+          get_run(*run),
+          [this, page = run->first_page()] { return may_take_pages(participant_.get_groups().get_page_group(page)); }));
     }
     co_await std::move(transfers.front());
   }

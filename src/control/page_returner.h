@@ -26,7 +26,7 @@ class PageReturner : public AsyncScope {
   Future<> return_idle_pages(std::vector<PageRun> runs);
   Result<NodeId> choose_receiver() const;
 
-  bool may_take_pages();
+  bool may_take_pages(const std::string& group);
   Future<> take_pages(wire::TakePagesRequestT request);
 
   Clock& clock_;

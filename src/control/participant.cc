@@ -35,8 +35,9 @@ bool needs_files(const wire::JobSummaryT& job, uint64_t job_id) {
 
 /// Whether `is_selected` accepts a job of a retained cut that the live space does not descend from.
 bool has_abandoned_job(const ClusterRecord& record, auto is_selected) {
-  auto ancestor = static_cast<int64_t>(record.base_cut);
+  std::map<std::string, int64_t> ancestor_by_group;
   for (const auto& cut : std::views::reverse(record.cuts)) {
+    int64_t& ancestor = ancestor_by_group.try_emplace(cut->group, get_group(record, cut->group).base_cut).first->second;
     if (ancestor < 0 || static_cast<CutId>(ancestor) == cut->id) {
       ancestor = cut->parent_cut;
     } else if (std::ranges::any_of(cut->jobs, is_selected)) {
@@ -46,11 +47,16 @@ bool has_abandoned_job(const ClusterRecord& record, auto is_selected) {
   return false;
 }
 
+size_t count_jobs_with_file(const wire::StoredCutT& cut, uint64_t path_hash) {
+  return std::ranges::count_if(
+      cut.jobs, [&](const auto& job) { return std::ranges::count(job->append_file_hashes, path_hash) > 0; });
+}
+
 }  // namespace
 
 Participant::Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
                          wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
-                         Function<Future<>()> request_checkpoint)
+                         Function<Future<>(const std::string& group)> request_checkpoint)
     : options_(options),
       clock_(router.get_clock()),
       task_files_(environment.task_files),
@@ -60,12 +66,13 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       replica_(replica),
       request_checkpoint_(std::move(request_checkpoint)),
       generation_(replica.get_record().generation),
+      groups_(replica.get_record()),
       store_(router, environment.random, environment.compute, storage, generation_),
       space_(router, clients, mapping_, store_, generation_, options.memory_limit,
              [this] { return replica_.refresh(); }),
       jobs_(router, clients, environment.random, environment.launcher, *this, space_.get_predictor(), generation_),
       lease_(options, router, generation_, mapping_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
-      write_recorder_(router, generation_, replica, [this] { space_.get_access().retry_stopped_requests(); }),
+      write_recorder_(router, generation_, replica, groups_, [this] { space_.get_access().retry_stopped_requests(); }),
       messenger_(router, generation_),
       credit_(router.get_clock(), options, space_, store_,
               [this] {
@@ -80,9 +87,11 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
           is_readmitted ? replica.find_own_member()->readmission_epoch : replica.get_record().directory_epoch, {})
       .detach();
   space_.get_access().set_write_gate(
-      [this](ClientId client) { return !is_halting_ && write_recorder_.may_write(client); });
+      [this](ClientId client, PageIndex page) { return !is_halting_ && write_recorder_.may_write(client, page); });
+  space_.get_access().set_access_check(
+      [this](ClientId client, PageIndex page) { return groups_.check_access(client, page); });
   space_.get_streamer().set_write_gate(
-      [this](uint64_t job_id) { return !is_halting_ && write_recorder_.may_job_write(job_id); });
+      [this](uint64_t job_id, PageIndex page) { return !is_halting_ && write_recorder_.may_job_write(job_id, page); });
   store_.set_epoch(directive_.epoch);
   store_.set_compression_enabled(options.is_compression_enabled);
   if (options.memory_limit != 0) {
@@ -117,6 +126,7 @@ void Participant::handle_record_change() {
   for (const auto& region : record.regions) {
     regions.emplace(region->first_page, region->size);
   }
+  groups_.handle_record_change(record);
   space_.set_regions(std::move(regions));
   space_.get_write_stalls().set_paused(record.mode == wire::Mode::kFrozen);
   forget_departed_nodes();
@@ -157,20 +167,58 @@ void Participant::forget_departed_nodes() {
   space_.set_departed_nodes(nodes);
 }
 
-void Participant::handle_client_attached(ClientId client, uint64_t job_id, uint32_t task_index) {
-  write_recorder_.add_client(client, job_id);
-  if (job_id != 0) {
-    space_.get_working_sets().add_task_client(client, job_id, task_index);
+Result<> Participant::attach_client(ClientId client, const wire::AttachRequestT& request) {
+  const std::string group = jobs_.find_job_group(request.job_id).value_or(request.group);
+  FLOE_RETURN_IF_ERROR(validate_group(group));
+  FLOE_RETURN_IF_ERROR(groups_.check_client(client));
+  if (!is_serving() || is_rolling_back(group)) {
+    return make_error(ErrorCode::kUnavailable, "{} is restoring",
+                      is_serving() ? "group " + format_group(group) : "the cluster");
   }
-  if (job_id != 0 && options_.is_prediction_enabled) {
-    space_.get_predictor().add_task_client(client, job_id);
+  if (groups_.find_client_group(client) == nullptr) {
+    groups_.add_client(client, group);
   }
+  write_recorder_.add_client(client, request.job_id);
+  if (request.job_id != 0) {
+    space_.get_working_sets().add_task_client(client, request.job_id, request.task_index);
+  }
+  if (request.job_id != 0 && options_.is_prediction_enabled) {
+    space_.get_predictor().add_task_client(client, request.job_id);
+  }
+  return Ok{};
+}
+
+// A client's open accesses fail when they are retried, and the deletion of the pages removes its page table entries.
+Result<bool> Participant::end_groups(uint64_t rollback_version) {
+  const ClusterRecord& record = replica_.get_record();
+  const std::vector<std::string> groups = list_rolling_back_groups(record);
+  if (groups.empty() || get_group(record, groups.front()).rollback_version != rollback_version) {
+    return make_error(ErrorCode::kConflict, "node {} takes no part in the rollback of version {}", options_.id,
+                      rollback_version);
+  }
+  bool has_jobs = false;
+  for (const std::string& group : groups) {
+    if (rollback_version == groups_.get_rollback_version(group)) {
+      continue;
+    }
+    const std::vector<ClientId> clients = groups_.apply_rollback(group, rollback_version);
+    write_recorder_.forget_group(group);
+    has_jobs |= jobs_.end_group(group);
+    for (const ClientId client : clients) {
+      write_recorder_.remove_client(client);
+      space_.get_predictor().remove_client(client);
+      space_.get_working_sets().remove_client(client);
+      mapping_.disconnect_client(client, make_group_rollback_error(group));
+    }
+  }
+  return has_jobs;
 }
 
 void Participant::handle_client_closed(ClientId client) {
   space_.handle_client_closed(client);
   jobs_.handle_client_closed(client);
   write_recorder_.remove_client(client);
+  groups_.remove_client(client);
 }
 
 void Participant::update_output_limit(Duration deadline) {
@@ -296,13 +344,14 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   }
   space_.get_access().set_reads_paused(directive_.must_pause_reads);
 
-  if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
-    jobs_.hold_jobs(0s).detach();
-  } else if (!directive_.must_hold_jobs && previous.must_hold_jobs) {
+  if (!directive_.must_hold_jobs && previous.must_hold_jobs) {
     jobs_.release_jobs();
   }
-  if (directive_.hold_scope != previous.hold_scope) {
-    jobs_.set_hold_scope(directive_.hold_scope);
+  if (directive_.hold_scope != previous.hold_scope || directive_.held_groups != previous.held_groups) {
+    jobs_.set_hold_scope(directive_.hold_scope, directive_.held_groups);
+  }
+  if (directive_.must_hold_jobs && !previous.must_hold_jobs) {
+    jobs_.hold_jobs(0s).detach();
   }
   const bool is_locked = level >= StopLevel::kWritesStopped;
   storage_.set_flush_urgent(is_locked);
@@ -341,7 +390,12 @@ Future<> Participant::stop(NodeId leader, wire::DirectiveT directive, PageRun ra
   if (is_stopped_for_cut()) {
     co_await jobs_.wait_for_hand_overs();
   }
-  co_await space_.get_access().wait_until_stopped(range);
+  const std::vector<PageRun> ranges = directive.saved_groups.empty()
+                                          ? std::vector{range}
+                                          : list_group_chunks(replica_.get_record(), directive.saved_groups);
+  for (const PageRun stopped_range : ranges) {
+    co_await space_.get_access().wait_until_stopped(stopped_range);
+  }
   co_return check_stopped(directive.epoch, get_stop_level(directive));
 }
 
@@ -351,9 +405,9 @@ Future<wire::HoldJobsReplyT> Participant::hold_jobs(NodeId leader, wire::HoldJob
     co_return make_error(ErrorCode::kConflict, "node {} has already released its jobs", options_.id);
   }
   wire::HoldJobsReplyT reply;
-  reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)));
-  reply.save_failures = jobs_.list_failed_saves();
-  for (const auto& [name, timing] : jobs_.list_step_timings()) {
+  reply.unheld_jobs = co_await jobs_.hold_jobs(from_seconds(std::max(request.timeout_seconds, 0.0)), request.groups);
+  reply.save_failures = jobs_.list_failed_saves(request.groups);
+  for (const auto& [name, timing] : jobs_.list_step_timings(request.groups)) {
     reply.timings.push_back(std::make_unique<wire::JobTimingT>(wire::JobTimingT{
         .name = name, .step_seconds = to_seconds(timing.step_time), .wait_seconds = to_seconds(timing.wait_time)}));
   }
@@ -408,9 +462,8 @@ std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>&
   const std::vector<NodeId> mains_hosts = select_hosts(mains_nodes);
   std::vector<NodeId> needed_nodes;
   if (!hosts.empty() && mains_hosts.empty()) {
-    std::ranges::copy_if(mains_nodes, std::back_inserter(needed_nodes), [&](NodeId node) {
-      return has_changed_since_base_cut(record, node) || has_job_progress(record, node);
-    });
+    std::ranges::copy_if(mains_nodes, std::back_inserter(needed_nodes),
+                         [&](NodeId node) { return !list_changed_groups(record, {node}).empty(); });
   }
   const std::vector<NodeId> own_host = options_.is_battery ? std::vector<NodeId>() : select_hosts({options_.id});
   for (std::vector<NodeId> nodes : {mains_hosts, own_host, needed_nodes, mains_nodes}) {
@@ -439,22 +492,22 @@ wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
   return survey;
 }
 
-Future<> Participant::record_job_state(uint64_t job_id, const RecordedJobState& state) {
-  return write_recorder_.record_job_state(job_id, state);
+Future<> Participant::record_job_state(const std::string& group, uint64_t job_id, const RecordedJobState& state) {
+  return write_recorder_.record_job_state(group, job_id, state);
 }
 
-std::optional<RecordedJobState> Participant::find_recorded_job_state(uint64_t job_id) const {
-  return find_changed_job_state(replica_.get_record(), job_id);
+std::optional<RecordedJobState> Participant::find_recorded_job_state(const std::string& group, uint64_t job_id) const {
+  return find_changed_job_state(replica_.get_record(), group, job_id);
 }
 
-Future<> Participant::protect_task_files() {
+Future<> Participant::protect_task_files(std::string group) {
   if (task_files_ != nullptr) {
     Future<> syncing = with_timeout(clock_, task_files_->sync_files(), kTaskFileSyncTimeout);
     co_await record_unsynced_files();
     co_await syncing.as_result();
     co_await record_unsynced_files();
     if (!task_files_->list_unsynced_files().empty()) {
-      co_await write_recorder_.record_node_change();  // The next cut syncs the files, or names them.
+      co_await write_recorder_.record_node_change(group);  // The next cut syncs the files, or names them.
     }
   }
   co_return Ok{};
@@ -480,18 +533,35 @@ bool Participant::is_node_dropped(NodeId node) const {
 }
 
 size_t Participant::count_append_file_jobs(uint64_t path_hash) const {
-  const wire::StoredCutT* cut = find_cut(replica_.get_record(), replica_.get_record().base_cut);
-  const auto has_file = [&](const auto& job) { return std::ranges::count(job->append_file_hashes, path_hash) > 0; };
-  return cut != nullptr ? std::ranges::count_if(cut->jobs, has_file) : 0;
+  size_t count = 0;
+  for (const wire::StoredCutT& cut : list_base_cuts(replica_.get_record())) {
+    count += count_jobs_with_file(cut, path_hash);
+  }
+  return count;
 }
 
-bool Participant::is_restoring_abandoned_cut() const {
+bool Participant::is_file_in_other_group(const std::string& group, uint64_t path_hash) const {
+  return std::ranges::any_of(replica_.get_record().cuts, [&](const auto& cut) {
+    return cut->group != group && count_jobs_with_file(*cut, path_hash) > 0;
+  });
+}
+
+Result<> Participant::check_new_job(const wire::RunJobRequestT& request) const {
+  if (is_rolling_back(request.group)) {
+    return make_error(ErrorCode::kUnavailable, "group {} is restoring", format_group(request.group));
+  }
+  FLOE_RETURN_IF_ERROR(check_group_fits(replica_.get_record(), request.group));
+  return check_job_name_unclaimed(replica_.get_record(), request.name, request.group);
+}
+
+bool Participant::is_restoring_abandoned_cut(const std::string& group) const {
   const ClusterRecord& record = replica_.get_record();
+  const GroupState state = get_group(record, group);
   // A cut without `parent_cut` descends from the one before it.
-  auto ancestor = static_cast<int64_t>(get_last_cut(record));
+  auto ancestor = static_cast<int64_t>(state.get_last_cut());
   for (const auto& cut : std::views::reverse(record.cuts)) {
-    const bool is_ancestor = ancestor < 0 || static_cast<CutId>(ancestor) == cut->id;
-    if (cut->id == record.base_cut) {
+    const bool is_ancestor = cut->group == group && (ancestor < 0 || static_cast<CutId>(ancestor) == cut->id);
+    if (cut->group == group && cut->id == state.base_cut) {
       return !is_ancestor;
     }
     ancestor = is_ancestor ? cut->parent_cut : ancestor;
@@ -535,11 +605,11 @@ std::vector<NodeId> Participant::get_default_task_hosts() const {
   return hosts.empty() ? get_task_hosts() : hosts;
 }
 
-Future<> Participant::checkpoint_new_job() {
+Future<> Participant::checkpoint_new_job(const std::string& group) {
   if (options_.checkpoint_interval == 0s) {
     return Ok{};
   }
-  return request_checkpoint_();
+  return request_checkpoint_(group);
 }
 
 }  // namespace floe

@@ -20,7 +20,7 @@ class Participant : public AsyncScope, private JobCluster {
   /// `request_checkpoint` asks the leader for one.
   Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
               wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
-              Function<Future<>()> request_checkpoint);
+              Function<Future<>(const std::string& group)> request_checkpoint);
   ~Participant() override;
 
   Generation get_generation() const { return generation_; }
@@ -31,11 +31,14 @@ class Participant : public AsyncScope, private JobCluster {
   Store& get_store() { return store_; }
   Space& get_space() { return space_; }
   JobService& get_jobs() { return jobs_; }
+  const LocalGroups& get_groups() const { return groups_; }
   WriteRecorder& get_write_recorder() { return write_recorder_; }
 
   void handle_record_change();
-  /// `job_id` is 0 for a plain client.
-  void handle_client_attached(ClientId client, uint64_t job_id, uint32_t task_index);
+  Result<> attach_client(ClientId client, const wire::AttachRequestT& request);
+  /// Ends the clients, tasks and jobs of the groups that are rolling back. Returns whether this node had any such job.
+  /// Fails unless `rollback_version` is theirs.
+  Result<bool> end_groups(uint64_t rollback_version);
   void handle_client_closed(ClientId client);
   /// Takes as much of the credit of `heartbeat` as `deadline` permits, and fills this generation's part of `report`.
   void handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration deadline, wire::NodeReportT& report);
@@ -74,20 +77,26 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_task_hosts() const override;
   std::vector<NodeId> get_default_task_hosts() const override;
   wire::HostSurveyT survey_node(uint64_t job_id) const override;
-  Future<> protect_task_files() override;
+  Future<> protect_task_files(std::string group) override;
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_node_dropped(NodeId node) const override;
   size_t count_append_file_jobs(uint64_t path_hash) const override;
-  bool is_restoring_abandoned_cut() const override;
+  bool is_file_in_other_group(const std::string& group, uint64_t path_hash) const override;
+  bool is_restoring_abandoned_cut(const std::string& group) const override;
+  uint64_t get_rollback_version(const std::string& group) const override { return groups_.get_rollback_version(group); }
+  bool is_rolling_back(const std::string& group) const override {
+    return get_group(replica_.get_record(), group).is_rolling_back;
+  }
+  Result<> check_new_job(const wire::RunJobRequestT& request) const override;
   bool is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const override;
   bool is_job_in_abandoned_cut(uint64_t job_id) const override;
   uint64_t find_oldest_file_version(uint64_t job_id) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
   bool is_freeze_pending() const override { return directive_.must_flush_eagerly || directive_.must_pause_reads; }
-  Future<> record_job_state(uint64_t job_id, const RecordedJobState& state) override;
-  std::optional<RecordedJobState> find_recorded_job_state(uint64_t job_id) const override;
-  Future<> checkpoint_new_job() override;
+  Future<> record_job_state(const std::string& group, uint64_t job_id, const RecordedJobState& state) override;
+  std::optional<RecordedJobState> find_recorded_job_state(const std::string& group, uint64_t job_id) const override;
+  Future<> checkpoint_new_job(const std::string& group) override;
 
   void apply_directive(wire::DirectiveT directive);
   Future<> stop(NodeId leader, wire::DirectiveT directive, PageRun range);
@@ -104,8 +113,9 @@ class Participant : public AsyncScope, private JobCluster {
   Network& network_;
   FragmentStorage& storage_;
   Replica& replica_;
-  Function<Future<>()> request_checkpoint_;
+  Function<Future<>(const std::string& group)> request_checkpoint_;
   Generation generation_;
+  LocalGroups groups_;
   Store store_;
   Space space_;
   JobService jobs_;

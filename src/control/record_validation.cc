@@ -36,6 +36,10 @@ Result<> validate_node_lists(const ClusterRecord& record) {
 Result<> validate_record(const ClusterRecord& record) {
   FLOE_RETURN_IF_ERROR(validate_node_lists(record));
   FLOE_RETURN_IF_ERROR(validate_regions(record.regions));
+  if (const std::vector<std::string> groups = list_groups(record);
+      std::ranges::adjacent_find(groups, std::greater_equal()) != groups.end()) {
+    return make_record_error(record, "the names of its groups are out of order");
+  }
   if (record.epoch > store::kMaxEpoch || record.mode > wire::Mode::MAX || record.next_region_page > kSpacePageCount) {
     return make_record_error(record, fmt::format("epoch {}, mode {} or next_region_page {} is out of range",
                                                  record.epoch, static_cast<int>(record.mode), record.next_region_page));

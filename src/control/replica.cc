@@ -249,7 +249,7 @@ void Replica::adopt(ClusterRecord record) {
     }
   }
   seal_.promised_term = std::max(seal_.promised_term, record.term);
-  if (get_last_cut(record) != get_last_cut(get_record())) {
+  if (list_last_cuts(record) != list_last_cuts(get_record())) {
     unpublished_cut_version_ = record.version;
   }
   history_.record_change(get_record(), record);

@@ -54,11 +54,11 @@ void SeedList::update_members(const ClusterRecord& record) {
   if (record.mode == wire::Mode::kRestoring) {
     return;  // If the restore fails, this record may be abandoned.
   }
-  // This runs for every version of the record, so it allocates nothing unless the members or the cut have changed.
+  // This runs for every version of the record, so it copies no address unless the members or the cut have changed.
   const MemberList& known = unpublished_members_ ? *unpublished_members_ : members_;
   size_t attached_count = 0;
   bool has_changed = record.lineage_id != known.lineage_id || is_later_than(known, record.term, record.version) ||
-                     get_last_cut(record) != last_cut_;
+                     list_last_cuts(record) != last_cuts_;
   for (const auto& member : record.members) {
     if (member->state != wire::MemberState::kDetached) {
       ++attached_count;
@@ -70,7 +70,7 @@ void SeedList::update_members(const ClusterRecord& record) {
     return;
   }
 
-  last_cut_ = get_last_cut(record);
+  last_cuts_ = list_last_cuts(record);
   MemberList members{.lineage_id = record.lineage_id, .record_term = record.term, .record_version = record.version};
   for (const NodeId node : list_attached_nodes(record)) {
     members.addresses.emplace(node, find_member(record, node)->address);

@@ -43,7 +43,7 @@ class SeedList : public AsyncScope {
   MemberList members_;
   /// Replaces `members_` once its version is published.
   std::optional<MemberList> unpublished_members_;
-  CutId last_cut_ = kNoCut;
+  std::map<std::string, CutId> last_cuts_;
   AsyncMutex write_mutex_;
   bool must_write_ = false;
   bool is_writing_ = false;

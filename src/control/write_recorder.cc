@@ -5,65 +5,82 @@
 
 namespace floe {
 
-WriteRecorder::WriteRecorder(wire::Router& router, Generation generation, const Replica& replica, Callback on_recorded)
+WriteRecorder::WriteRecorder(wire::Router& router, Generation generation, const Replica& replica,
+                             const LocalGroups& groups, Callback on_recorded)
     : clock_(router.get_clock()),
       messenger_(router, generation),
       replica_(replica),
+      groups_(groups),
       on_recorded_(std::move(on_recorded)),
       cut_epoch_(replica.get_record().epoch) {}
 
-bool WriteRecorder::handle_capture() {
-  keeps_changing_ =
-      keeps_changing_ && std::ranges::any_of(job_by_client_, [](const auto& entry) { return entry.second != 0; });
-  return keeps_changing_;
+bool WriteRecorder::handle_capture(const std::string& group) {
+  bool& keeps_changing = recorded_by_group_[group].keeps_changing;
+  keeps_changing = keeps_changing && std::ranges::any_of(job_by_client_, [&](const auto& entry) {
+                     return entry.second != 0 && *groups_.find_client_group(entry.first) == group;
+                   });
+  return keeps_changing;
 }
 
-bool WriteRecorder::may_job_write(uint64_t job_id) {
-  const wire::RecordWriteRequestT write = describe_write(job_id, true);
-  const bool is_recorded = ensure_recorded(write);
-  keeps_changing_ = keeps_changing_ || (is_recorded && write.job_id != 0);
+bool WriteRecorder::may_job_write(uint64_t job_id, PageIndex page) {
+  const std::string& group = groups_.get_page_group(page);
+  const bool is_recorded = ensure_recorded(describe_write(group, job_id, true));
+  recorded_by_group_[group].keeps_changing |= is_recorded && job_id != 0;
   return is_recorded;
 }
 
-Future<> WriteRecorder::record_region_change(ClientId client) {
+bool WriteRecorder::may_change_node(const std::string& group) {
+  return ensure_recorded({.is_recomputable = true, .changes_node = true, .group = group});
+}
+
+Future<> WriteRecorder::record_region_change(ClientId client, std::string group, uint64_t rollback_version) {
   const uint64_t job_id = get_job_id(client);  // The client may close meanwhile.
-  while (!ensure_recorded(describe_write(job_id, false))) {
+  while (groups_.get_rollback_version(group) == rollback_version) {
+    if (ensure_recorded(describe_write(group, job_id, false))) {
+      co_return Ok{};
+    }
+    co_await recorded_.wait();
+  }
+  co_return make_group_rollback_error(group);
+}
+
+Future<> WriteRecorder::record_node_change(std::string group) {
+  while (!may_change_node(group)) {
     co_await recorded_.wait();
   }
   co_return Ok{};
 }
 
-Future<> WriteRecorder::record_node_change() {
-  while (!may_change_node()) {
-    co_await recorded_.wait();
-  }
-  co_return Ok{};
-}
-
-Future<> WriteRecorder::record_job_state(uint64_t job_id, const RecordedJobState& state) {
+Future<> WriteRecorder::record_job_state(const std::string& group, uint64_t job_id, const RecordedJobState& state) {
   const wire::RecordWriteRequestT request{.epoch = cut_epoch_,
                                           .job_id = job_id,
                                           .is_recomputable = true,
                                           .job_state = state.state,
                                           .program_hash = state.program_hash,
-                                          .failure_reason = state.failure_reason};
+                                          .failure_reason = state.failure_reason,
+                                          .group = group,
+                                          .rollback_version = groups_.get_rollback_version(group)};
   return messenger_.call(replica_.get_leader(), request, kAnswerTimeout);
 }
 
 bool WriteRecorder::may_be_recorded_as_changed() const {
-  // The leader also marks a node without its request: in a formation.
   const ClusterRecord& record = replica_.get_record();
-  const wire::MemberT* member = replica_.find_own_member();
-  return keeps_changing_ || is_after_base_cut(record, recorded_change_epoch_) ||
-         (member != nullptr && is_after_base_cut(record, member->change_epoch));
+  const auto is_changed = [&](const auto& entry) {
+    return entry.second.keeps_changing || is_after_base_cut(record, entry.first, entry.second.change_epoch);
+  };
+  // The leader also marks a node without its request: in a formation.
+  return std::ranges::any_of(recorded_by_group_, is_changed) ||
+         (replica_.find_own_member() != nullptr && has_changed_since_base_cut(record, replica_.get_node()));
 }
 
 Result<> WriteRecorder::close_gate() {
   if (is_recording_) {
     return make_error(ErrorCode::kConflict, "a write is being recorded");
   }
-  keeps_changing_ = false;
-  recorded_change_epoch_ = 0;
+  for (auto& [group, recorded] : recorded_by_group_) {
+    recorded.keeps_changing = false;
+    recorded.change_epoch = 0;
+  }
   return Ok{};
 }
 
@@ -80,10 +97,12 @@ Future<> WriteRecorder::record_unsynced_files(std::vector<std::string> paths) {
   }
 }
 
-wire::RecordWriteRequestT WriteRecorder::describe_write(uint64_t job_id, bool changes_node) const {
+wire::RecordWriteRequestT WriteRecorder::describe_write(const std::string& group, uint64_t job_id,
+                                                        bool changes_node) const {
   return {.job_id = job_id,
-          .is_recomputable = job_id != 0 && can_resume_job(replica_.get_record(), job_id),
-          .changes_node = changes_node};
+          .is_recomputable = job_id != 0 && can_resume_job(replica_.get_record(), group, job_id),
+          .changes_node = changes_node,
+          .group = group};
 }
 
 uint64_t WriteRecorder::get_job_id(ClientId client) const {
@@ -93,12 +112,14 @@ uint64_t WriteRecorder::get_job_id(ClientId client) const {
 
 bool WriteRecorder::ensure_recorded(wire::RecordWriteRequestT write) {
   last_change_time_ = write.changes_node ? clock_.now() : last_change_time_;
-  if ((write.is_recomputable || recorded_epoch_by_job_[write.job_id] >= cut_epoch_) &&
-      (!write.changes_node || keeps_changing_ || recorded_change_epoch_ >= cut_epoch_)) {
+  RecordedWrites& recorded = recorded_by_group_[write.group];
+  if ((write.is_recomputable || recorded.epoch_by_job[write.job_id] >= cut_epoch_) &&
+      (!write.changes_node || recorded.keeps_changing || recorded.change_epoch >= cut_epoch_)) {
     return true;
   }
   if (!is_recording_) {
     write.epoch = cut_epoch_;
+    write.rollback_version = groups_.get_rollback_version(write.group);
     record_write(write).detach();
   }
   return false;
@@ -111,11 +132,14 @@ Future<> WriteRecorder::record_write(wire::RecordWriteRequestT write) {
   if (!result) {
     co_await sleep_for(clock_, kRetryDelay);
   }
-  if (result && !write.is_recomputable) {
-    recorded_epoch_by_job_[write.job_id] = write.epoch;
-  }
-  if (result && write.changes_node) {
-    recorded_change_epoch_ = write.epoch;
+  if (result && write.rollback_version == groups_.get_rollback_version(write.group)) {
+    RecordedWrites& recorded = recorded_by_group_[write.group];
+    if (!write.is_recomputable) {
+      recorded.epoch_by_job[write.job_id] = write.epoch;
+    }
+    if (write.changes_node) {
+      recorded.change_epoch = write.epoch;
+    }
   }
   is_recording_ = false;
   recorded_.notify_all();

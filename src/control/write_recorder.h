@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "control/local_groups.h"
 #include "control/replica.h"
 #include "jobs/job_cluster.h"
 
@@ -13,11 +14,13 @@ namespace floe {
 /// The first is that the space holds a write that cannot be recomputed, which forbids an automatic rollback. A write
 /// can be recomputed if it comes from a task of a job that the last cut can resume. The second is that this node holds
 /// a page or a job that differs from the last cut, which forbids dropping it. Each is recorded once after each cut,
-/// except that a node whose tasks write keeps the second across cuts, so that a checkpoint does not delay them.
+/// except that a node whose tasks write keeps the second across cuts, so that a checkpoint does not delay them. Both
+/// facts are recorded for each group.
 class WriteRecorder : public AsyncScope {
  public:
   /// `on_recorded` is called when writes that `may_write` refused may go on.
-  WriteRecorder(wire::Router& router, Generation generation, const Replica& replica, Callback on_recorded);
+  WriteRecorder(wire::Router& router, Generation generation, const Replica& replica, const LocalGroups& groups,
+                Callback on_recorded);
 
   /// `job_id` is 0 for a plain client.
   void add_client(ClientId client, uint64_t job_id) { job_by_client_[client] = job_id; }
@@ -25,22 +28,24 @@ class WriteRecorder : public AsyncScope {
   uint64_t get_job_id(ClientId client) const;
   /// The epoch of the last stop point that stopped writes, and that may therefore be a cut.
   void set_cut_epoch(Epoch epoch) { cut_epoch_ = std::max(cut_epoch_, epoch); }
-  /// Called at the capture of a cut. Returns whether this node must count as changed after that cut too.
-  bool handle_capture();
+  /// Called at the capture of a cut of `group`. Returns whether this node must count as changed after that cut too.
+  bool handle_capture(const std::string& group);
+  /// Called when `group` is rolled back, which withdraws both facts.
+  void forget_group(const std::string& group) { recorded_by_group_.erase(group); }
 
   // If one of these returns false, the recording has been started.
-  bool may_write(ClientId client) { return may_job_write(get_job_id(client)); }
-  bool may_job_write(uint64_t job_id);
+  bool may_write(ClientId client, PageIndex page) { return may_job_write(get_job_id(client), page); }
+  bool may_job_write(uint64_t job_id, PageIndex page);
   /// For a page or a job that comes to this node with no write by a client.
-  bool may_change_node() { return ensure_recorded({.is_recomputable = true, .changes_node = true}); }
+  bool may_change_node(const std::string& group);
 
-  /// Completes once it is recorded that `client` has created or deleted a region.
-  Future<> record_region_change(ClientId client);
+  /// Completes once it is recorded that `client` has created or deleted a region of `group`. Fails if that group has
+  /// been rolled back since `rollback_version`.
+  Future<> record_region_change(ClientId client, std::string group, uint64_t rollback_version);
   /// Completes once `may_change_node` is true.
-  Future<> record_node_change();
+  Future<> record_node_change(std::string group);
   /// Makes one attempt to record a JobStateChange.
-  Future<> record_job_state(uint64_t job_id, const RecordedJobState& state);
-
+  Future<> record_job_state(const std::string& group, uint64_t job_id, const RecordedJobState& state);
   bool may_be_recorded_as_changed() const;
   bool is_recording() const { return is_recording_; }
   /// The time since a page was last written or taken.
@@ -51,21 +56,28 @@ class WriteRecorder : public AsyncScope {
   Future<> record_unsynced_files(std::vector<std::string> paths);
 
  private:
-  wire::RecordWriteRequestT describe_write(uint64_t job_id, bool changes_node) const;
+  /// The epochs of the writes that the leader has acknowledged.
+  struct RecordedWrites {
+    absl::flat_hash_map<uint64_t, Epoch> epoch_by_job;
+    Epoch change_epoch = 0;
+    /// The record counts this node as changed, whichever cut is the last.
+    bool keeps_changing = false;
+  };
+
+  wire::RecordWriteRequestT describe_write(const std::string& group, uint64_t job_id, bool changes_node) const;
   bool ensure_recorded(wire::RecordWriteRequestT write);
   Future<> record_write(wire::RecordWriteRequestT write);
 
   Clock& clock_;
   wire::Messenger messenger_;
   const Replica& replica_;
+  const LocalGroups& groups_;
   Callback on_recorded_;
   absl::flat_hash_map<ClientId, uint64_t> job_by_client_;
   Epoch cut_epoch_;
-  absl::flat_hash_map<uint64_t, Epoch> recorded_epoch_by_job_;
-  Epoch recorded_change_epoch_ = 0;
+  std::map<std::string, RecordedWrites> recorded_by_group_;
   TimePoint last_change_time_;
-  /// The record counts this node as changed, whichever cut is the last.
-  bool keeps_changing_ = false;
+
   bool is_recording_ = false;
   Condition recorded_;
 };

@@ -52,6 +52,8 @@ class PageMapping {
   /// follows.
   virtual void disconnect_clients(const Error& /*error*/) {}
 
+  /// The same for one client, with no `reset`.
+  virtual void disconnect_client(ClientId /*client*/, const Error& /*error*/) {}
   /// Whether `client` has closed its connection or died, even if the node has not been notified yet.
   virtual bool has_client_hung_up(ClientId /*client*/) { return false; }
 

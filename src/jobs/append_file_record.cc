@@ -69,10 +69,7 @@ bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views)
          (file.size == 0 || file.fingerprints.empty() || has_recorded_fingerprint(file, views));
 }
 
-void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_rollback) {
-  if (!is_rollback && record.generation == generation) {
-    return;
-  }
+void plan_truncations(wire::JobRecordT& record, bool is_rollback) {
   record.is_restored = record.must_roll_back_files = true;
   record.untruncated_files.clear();
   for (size_t index = 0; index < record.append_files.size(); ++index) {

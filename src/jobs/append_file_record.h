@@ -26,9 +26,9 @@ bool has_file_changed(const wire::AppendFileRecordT& file, const FileViews& view
 /// Whether the file ends as it did at the cut.
 bool is_file_at_cut(const wire::AppendFileRecordT& file, const FileViews& views);
 
-/// Schedules the truncations and the rollback of files for `record`, which was read from a cut in `generation`. Unless
+/// Schedules the truncations and the rollback of files for `record`, which was read from a cut. Unless
 /// `is_rollback`, the job only replaces one whose home was dropped.
-void plan_truncations(wire::JobRecordT& record, Generation generation, bool is_rollback);
+void plan_truncations(wire::JobRecordT& record, bool is_rollback);
 /// Gives a job that replaces one whose home was dropped the versions that this home saw after the restore.
 void apply_restored_files(wire::JobRecordT& record, const wire::StoreRestoredFilesRequestT& restored);
 /// Cancels the truncation of the file with `file_index`, and names it in `untruncated_files`.

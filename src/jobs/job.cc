@@ -108,8 +108,8 @@ bool Job::can_save_as_unstarted() const {
 }
 
 bool Job::must_stop() const {
-  return home_.is_holding_job(record_.request->name) || runtime_.is_pause_requested ||
-         runtime_.is_rebalance_requested || get_stop_outcome() != wire::SaveOutcome::kNone ||
+  return home_.is_holding_job(*record_.request) || runtime_.is_pause_requested || runtime_.is_rebalance_requested ||
+         get_stop_outcome() != wire::SaveOutcome::kNone ||
          (record_.request->replaces_processes && record_.step_index > release_step_index_);
 }
 
@@ -137,7 +137,7 @@ void Job::advance_running_job() {
   }
   // An MPI job ends its step only when it is asked to yield.
   const bool must_move = runtime_.is_rebalance_requested || (record_.saves && runtime_.is_pause_requested);
-  if (home_.is_holding_job(record_.request->name) || (must_move && !save_retry_timer_.is_pending())) {
+  if (home_.is_holding_job(*record_.request) || (must_move && !save_retry_timer_.is_pending())) {
     step_timer_.record_stop_request(clock_.now());
     yield_schedule_.start_schedule();
     stop_if_yielded();
@@ -160,7 +160,7 @@ void Job::stop_job(bool is_yielded) {
   placer_.handle_job_stop();
   yield_schedule_.reset_schedule();
   if (runtime_.has_cut_callback && !is_yielded &&
-      (home_.is_holding_job(record_.request->name) || runtime_.is_rebalance_requested)) {
+      (home_.is_holding_job(*record_.request) || runtime_.is_rebalance_requested)) {
     run_cut_callbacks(true).detach();
   }
   home_.changed.notify_all();
@@ -192,7 +192,7 @@ bool Job::is_awaiting_processes() const {
   if (is_starting_tasks_) {
     const bool must_pause = runtime_.is_pause_requested && !runtime_.is_yielded;
     return start_timer_.is_pending() || !(must_pause || runtime_.is_rebalance_requested ||
-                                          (home_.is_holding_job(record_.request->name) && must_close_files()));
+                                          (home_.is_holding_job(*record_.request) && must_close_files()));
   }
   // A callback's floe_discard waits for the thaw, so a detach from a frozen cluster ends its process instead.
   return runtime_.are_callbacks_running &&
@@ -208,7 +208,7 @@ void Job::advance_stopped_job() {
       cluster_.find_job_location(record_.request->name) != nullptr && !std::exchange(is_checkpoint_started_, true)) {
     // Posted, because the checkpoint calls back into this home.
     post(guard([this] {
-      cluster_.checkpoint_new_job().then(guard([this](const Result<>& /*result*/) {
+      cluster_.checkpoint_new_job(record_.request->group).then(guard([this](const Result<>& /*result*/) {
         runtime_.needs_checkpoint = false;
         advance_job();
       }));
@@ -223,11 +223,11 @@ void Job::advance_stopped_job() {
   } else if (hosts_.empty() ? !home_.is_locked && !is_awaiting_new_home()
                             : (runtime_.is_rebalance_requested && can_end_processes()) || has_unhosted_task()) {
     place_job().detach();
-  } else if (home_.is_holding_job(record_.request->name) && must_close_files()) {
+  } else if (home_.is_holding_job(*record_.request) && must_close_files()) {
     if (!is_listing_files_) {
       close_files().detach();
     }
-  } else if (home_.is_holding_job(record_.request->name) || (home_.is_locked && runtime_.needs_launch)) {
+  } else if (home_.is_holding_job(*record_.request) || (home_.is_locked && runtime_.needs_launch)) {
     if (!cluster_.is_holding_for_checkpoint()) {
       launch_check_expiry_.reset();
     }
@@ -262,7 +262,7 @@ Future<> Job::record_state() {
     if (recorded.state == JobState::kFailed && record_.reason != kCancelledReason) {
       recorded.failure_reason = record_.reason;
     }
-    Future<> recording = cluster_.record_job_state(record_.id, recorded);
+    Future<> recording = cluster_.record_job_state(record_.request->group, record_.id, recorded);
     const Result<> result = co_await recording.as_result();
     if (result) {
       co_return Ok{};

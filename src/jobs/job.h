@@ -26,15 +26,17 @@ namespace floe {
 struct HomeState {
   bool is_locked = true;
   bool is_holding = false;
-  /// If not empty, the hold applies only to the jobs of these names.
+  /// Unless both are empty, the hold applies only to the jobs of these names and of these groups.
   std::vector<std::string> hold_scope;
+  std::vector<std::string> held_groups;
   /// Notified when the output, the state or the hosts of a job change, or it stops. Not notified at each step.
   Condition changed;
   /// Moves the job of this name to a better home, if it still has one when it can move.
   Function<void(const std::string& name)> request_hand_over;
 
-  bool is_holding_job(const std::string& name) const {
-    return is_holding && (hold_scope.empty() || std::ranges::find(hold_scope, name) != hold_scope.end());
+  bool is_holding_job(const wire::RunJobRequestT& job) const {
+    return is_holding && ((hold_scope.empty() && held_groups.empty()) || std::ranges::count(hold_scope, job.name) > 0 ||
+                          std::ranges::count(held_groups, job.group) > 0);
   }
 };
 

@@ -47,7 +47,7 @@ void Job::clear_allocation_reason() {
 bool Job::can_continue_as(const wire::RunJobRequestT& request) const {
   const wire::RunJobRequestT& own = *record_.request;
   const auto get_command = [](const wire::RunJobRequestT& run) {
-    return std::tie(run.program, run.arguments, run.working_directory, run.task_count, run.state_size);
+    return std::tie(run.program, run.arguments, run.working_directory, run.task_count, run.state_size, run.group);
   };
   return !request.allocation_id.empty() && !own.allocation_id.empty() && can_resume(record_.state) &&
          get_command(request) == get_command(own) &&

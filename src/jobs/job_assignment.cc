@@ -211,6 +211,8 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   for (const NodeId host : get_hosts()) {
     wire::AssignTasksRequestT& assignment = assignments[host];
     assignment.job_id = record_.id;
+    assignment.group = record_.request->group;
+    assignment.rollback_version = record_.rollback_version;
     assignment.round = runtime_.round;
     assignment.host_count = static_cast<uint32_t>(new_hosts.size());
     if (new_hosts.size() > 1 && new_hosts.size() <= CollectiveExchange::kMaxHostCount) {

@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/duration.h"
 #include "base/future.h"
+#include "base/groups.h"
 #include "base/ids.h"
 #include "sync/barrier_observer.h"
 #include "wire/job_protocol.fbs.h"
@@ -58,14 +59,26 @@ class JobCluster {
   virtual wire::HostSurveyT survey_node(uint64_t /*job_id*/) const { return {}; }
   /// Called before this node stops being a host of a job. Completes once a drop of this node cannot lose the files that
   /// its tasks have written.
-  virtual Future<> protect_task_files() { return Ok{}; }
+  virtual Future<> protect_task_files(std::string /*group*/) { return Ok{}; }
   virtual Epoch get_epoch() const { return 0; }
+  /// That of the last rollback of the group that this node has applied. See JobRecord.rollback_version.
+  virtual uint64_t get_rollback_version(const std::string& /*group*/) const { return 0; }
+  /// Whether the group is being rolled back within this generation.
+  virtual bool is_rolling_back(const std::string& /*group*/) const { return false; }
+  /// Fails if the cluster has no room for the job's group, or another group has its name.
+  virtual Result<> check_new_job(const wire::RunJobRequestT& /*request*/) const { return Ok{}; }
   /// Whether `node` has been or is being dropped, so that its messages as a home are void.
   virtual bool is_node_dropped(NodeId /*node*/) const { return false; }
   /// Succeeds once no automatic rollback can remove the job or put it in another state than `state`.
-  virtual Future<> record_job_state(uint64_t /*job_id*/, const RecordedJobState& /*state*/) { return Ok{}; }
+  virtual Future<> record_job_state(const std::string& /*group*/, uint64_t /*job_id*/,
+                                    const RecordedJobState& /*state*/) {
+    return Ok{};
+  }
   /// During an automatic rollback, the state of the job's last `record_job_state` after the cut.
-  virtual std::optional<RecordedJobState> find_recorded_job_state(uint64_t /*job_id*/) const { return std::nullopt; }
+  virtual std::optional<RecordedJobState> find_recorded_job_state(const std::string& /*group*/,
+                                                                  uint64_t /*job_id*/) const {
+    return std::nullopt;
+  }
   /// Whether the jobs are held, and not for a freeze.
   virtual bool is_holding_for_checkpoint() const { return false; }
   /// Whether a freeze has begun, and has not yet completed or failed.
@@ -74,8 +87,10 @@ class JobCluster {
   virtual bool is_cluster_frozen() const { return false; }
   /// The number of jobs that can resume from the cut that is being restored, with an append-only file of `path_hash`.
   virtual size_t count_append_file_jobs(uint64_t /*path_hash*/) const { return 0; }
-  /// Whether the space did not descend from the cut that is being restored.
-  virtual bool is_restoring_abandoned_cut() const { return false; }
+  /// Whether a retained cut of another group has a job that can resume with that file.
+  virtual bool is_file_in_other_group(const std::string& /*group*/, uint64_t /*path_hash*/) const { return false; }
+  /// Whether the group did not descend from the cut that is being restored.
+  virtual bool is_restoring_abandoned_cut(const std::string& /*group*/) const { return false; }
   /// Whether a retained cut that the live space does not descend from holds the job as done, or holds a job that can
   /// resume with the append-only file.
   virtual bool is_file_in_abandoned_cut(uint64_t /*job_id*/, uint64_t /*path_hash*/) const { return false; }
@@ -85,7 +100,7 @@ class JobCluster {
   virtual uint64_t find_oldest_file_version(uint64_t /*job_id*/) const { return 0; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
-  virtual Future<> checkpoint_new_job() = 0;
+  virtual Future<> checkpoint_new_job(const std::string& group) = 0;
 };
 
 struct JobCapture {

@@ -106,7 +106,7 @@ Future<> Job::close_files() {
   }
   is_listing_files_ = false;
   if (files && round == runtime_.round && assignment_count == assignment_count_ && !is_assigning() && !is_ending() &&
-      was_starting_tasks == is_starting_tasks_ && home_.is_holding_job(record_.request->name)) {
+      was_starting_tasks == is_starting_tasks_ && home_.is_holding_job(*record_.request)) {
     file_closing_ = must_skip ? FileClosing::kSkipped : FileClosing::kDone;
     if (!must_skip && !files->tasks.empty()) {
       count_probe<"jobs.processes_ended_for_files">();
@@ -209,7 +209,8 @@ Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
 
 // A job that can resume has its files rolled back only at its launch, since their file system may be mounted later.
 Future<> Job::roll_back_final_files() {
-  if (record_.state == wire::JobState::kDone && record_.has_files && cluster_.is_restoring_abandoned_cut()) {
+  if (record_.state == wire::JobState::kDone && record_.has_files &&
+      cluster_.is_restoring_abandoned_cut(record_.request->group)) {
     const Result<> result =
         co_await with_timeout(clock_, roll_back_files(list_file_hosts()), kFinalRollbackTimeout).as_result();
     if (!result) {

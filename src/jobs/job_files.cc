@@ -173,15 +173,17 @@ Future<> Job::rebuild_final_files() {
 Future<> Job::observe_restored_files() {
   co_await roll_back_final_files();
   // Within one history, only the user can have changed a finished job's file.
-  if (record_.state == wire::JobState::kDone && cluster_.is_restoring_abandoned_cut() &&
+  if (record_.state == wire::JobState::kDone && cluster_.is_restoring_abandoned_cut(record_.request->group) &&
       std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::is_final)) {
     co_return co_await rebuild_final_files();
   }
   co_await observe_unseen_files(list_file_hosts(), kFileMeasurementTimeout);
   for (size_t index = 0; index < record_.append_files.size(); ++index) {
     // Once the file is reachable, the other job may append to it before this one has seen it.
-    if (is_unseen(*record_.append_files[index]) &&
-        cluster_.count_append_file_jobs(record_.append_files[index]->path_hash) > 1) {
+    // A job of another group has records in the file that this job's cut does not count.
+    const wire::AppendFileRecordT& file = *record_.append_files[index];
+    if ((is_unseen(file) && cluster_.count_append_file_jobs(file.path_hash) > 1) ||
+        (file.must_truncate && cluster_.is_file_in_other_group(record_.request->group, file.path_hash))) {
       skip_truncation(record_, index);
     }
   }

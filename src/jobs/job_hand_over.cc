@@ -109,6 +109,9 @@ Future<> JobHome::resolve_hand_over(wire::RecordJobLocationRequestT location, bo
 }
 
 void JobHome::resume_job(wire::AdoptJobRequestT request, bool is_changed) {
+  if (is_rolled_back(*request.record)) {
+    return;
+  }
   std::unique_ptr<Job>& job = jobs_[request.record->request->name];
   job = std::make_unique<Job>(messenger_, clock_, cluster_, state_, std::move(*request.record),
                               std::move(*request.runtime));

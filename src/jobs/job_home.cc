@@ -87,6 +87,10 @@ bool JobHome::is_recorded_home(const std::string& name) const {
   return location != nullptr && location->home == messenger_.get_self();
 }
 
+bool JobHome::is_rolled_back(const wire::JobRecordT& record) const {
+  return record.rollback_version < cluster_.get_rollback_version(record.request->group);
+}
+
 Job* JobHome::find_job(const std::string& name) const {
   const auto found = jobs_.find(name);
   return found == jobs_.end() ? nullptr : found->second.get();
@@ -120,14 +124,20 @@ Future<> JobHome::wait_for_change(TimePoint deadline) {
   co_return Ok{};
 }
 
-Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
+Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout, GroupScope groups) {
   const TimePoint deadline = clock_.now() + timeout;
   state_.is_holding = true;
   advance_jobs();
   while (true) {
     std::vector<std::string> running_jobs(jobs_in_transit_.begin(), jobs_in_transit_.end());
+    std::erase_if(running_jobs, [&](const std::string& name) {
+      const wire::JobLocationT* location = cluster_.find_job_location(name);
+      return location != nullptr && !includes_group(groups, location->group);
+    });
     for (const auto& [name, job] : jobs_) {
-      if (!job->is_stopped() && !job->can_save_as_unstarted() && (!state_.is_holding || state_.is_holding_job(name))) {
+      const wire::RunJobRequestT& request = *job->get_record().request;
+      if (includes_group(groups, request.group) && !job->is_stopped() && !job->can_save_as_unstarted() &&
+          (!state_.is_holding || state_.is_holding_job(request))) {
         running_jobs.push_back(name);
       }
     }
@@ -138,20 +148,23 @@ Future<std::vector<std::string>> JobHome::hold_jobs(Duration timeout) {
   }
 }
 
-std::map<std::string, StepTiming> JobHome::list_step_timings() const {
+std::map<std::string, StepTiming> JobHome::list_step_timings(const GroupScope& groups) const {
   std::map<std::string, StepTiming> timings;
   for (const auto& [name, job] : jobs_) {
-    if (job->get_record().state == wire::JobState::kRunning && !job->can_save_as_unstarted()) {
+    if (includes_group(groups, job->get_record().request->group) &&
+        job->get_record().state == wire::JobState::kRunning && !job->can_save_as_unstarted()) {
       timings[name] = job->get_step_timing();
     }
   }
   return timings;
 }
 
-std::vector<std::string> JobHome::list_failed_saves() const {
+std::vector<std::string> JobHome::list_failed_saves(const GroupScope& groups) const {
   std::vector<std::string> failures;
   for (const auto& [name, job] : jobs_) {
-    if (std::string failure = job->describe_failed_save(); !failure.empty() && state_.is_holding_job(name)) {
+    if (std::string failure = job->describe_failed_save(); !failure.empty() &&
+                                                           state_.is_holding_job(*job->get_record().request) &&
+                                                           includes_group(groups, job->get_record().request->group)) {
       failures.push_back(std::move(failure));
     }
   }
@@ -163,8 +176,9 @@ void JobHome::release_jobs() {
   advance_jobs();
 }
 
-void JobHome::set_hold_scope(std::vector<std::string> names) {
+void JobHome::set_hold_scope(std::vector<std::string> names, std::vector<std::string> groups) {
   state_.hold_scope = std::move(names);
+  state_.held_groups = std::move(groups);
   advance_jobs();
 }
 
@@ -176,7 +190,8 @@ void JobHome::set_locked(bool is_locked) {
 void JobHome::handle_cluster_change() {
   // Two nodes may each have created a job of one name. Only the one whose location was committed has run.
   absl::erase_if(jobs_, [this](const auto& entry) {
-    return cluster_.find_job_location(entry.first) != nullptr && !is_recorded_home(entry.first);
+    const wire::JobLocationT* location = cluster_.find_job_location(entry.first);
+    return location != nullptr && !is_recorded_home(entry.first) && !cluster_.is_rolling_back(location->group);
   });
   for (const auto& [name, job] : jobs_) {
     // The record may omit a finished job from the cut's summary, so that a restore gives it no location.
@@ -189,9 +204,19 @@ void JobHome::handle_cluster_change() {
   advance_jobs();
 }
 
-Future<> JobHome::measure_files(Duration timeout) {
+bool JobHome::end_group(const std::string& group) {
+  const size_t count =
+      absl::erase_if(jobs_, [&](const auto& entry) { return entry.second->get_record().request->group == group; });
+  state_.changed.notify_all();
+  return count > 0 || !jobs_in_transit_.empty();
+}
+
+Future<> JobHome::measure_files(Duration timeout, GroupScope groups) {
   std::vector<Future<>> measurements;
   for (const auto& [name, job] : jobs_) {
+    if (!includes_group(groups, job->get_record().request->group)) {
+      continue;
+    }
     measurements.push_back(job->prepare_file_capture(timeout));
     measurements.push_back(job->measure_files(timeout));
   }
@@ -209,7 +234,7 @@ uint64_t JobHome::sum_output_bytes() const {
   return byte_count;
 }
 
-JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
+JobCapture JobHome::capture_jobs(uint64_t max_output_bytes, const GroupScope& groups) const {
   std::vector<uint64_t> output_sizes;
   output_sizes.reserve(jobs_.size());
   for (const auto& [name, job] : jobs_) {
@@ -219,6 +244,9 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes) const {
   JobCapture capture;
   std::vector<wire::JobRecordT> records;
   for (const auto& [name, job] : jobs_) {
+    if (!includes_group(groups, job->get_record().request->group)) {
+      continue;
+    }
     if (job->get_creation_time() && !is_recorded_home(name)) {
       continue;  // Its creation has not been acknowledged.
     }
@@ -250,23 +278,32 @@ std::vector<wire::JobSummaryT> JobHome::list_jobs() const {
 
 Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names) {
   std::vector<wire::JobRecordT> records = co_await deserialize_snapshot(snapshot);
-  std::erase_if(records,
-                [&](const auto& record) { return names && std::ranges::count(*names, record.request->name) == 0; });
+  std::erase_if(records, [&](const auto& record) {
+    // A later job of another group may have the name of a finished one.
+    const wire::JobLocationT* location = cluster_.find_job_location(record.request->name);
+    return (names && std::ranges::count(*names, record.request->name) == 0) ||
+           (location != nullptr && location->group != record.request->group);
+  });
   std::vector<Future<>> adoptions;
   for (wire::JobRecordT& record : records) {
     if (is_paused && (record.state == wire::JobState::kRunning || record.state == wire::JobState::kPaused)) {
       record.state = wire::JobState::kPaused;
       record.blocking_node = NodeId::kNone;
     }
-    apply_recorded_state(record, cluster_.find_recorded_job_state(record.id));
-    if (!names) {
-      record.output_restores.emplace_back(messenger_.get_generation(),
+    const std::string& group = record.request->group;
+    const bool is_rollback = !names || cluster_.is_rolling_back(group);
+    const uint64_t rollback_version = cluster_.get_rollback_version(group);
+    // A job that was saved before its group's last rollback is treated as one of an earlier generation.
+    const bool is_older = std::exchange(record.rollback_version, rollback_version) < rollback_version;
+    apply_recorded_state(record, cluster_.find_recorded_job_state(group, record.id));
+    if (is_rollback) {
+      record.output_restores.emplace_back(messenger_.get_generation() | rollback_version << 32,
                                           record.output ? OutputLog(*record.output).get_end_offset() : 0);
     }
-    if (can_resume(record.state)) {
-      plan_truncations(record, messenger_.get_generation(), !names);
+    if (can_resume(record.state) && (is_rollback || is_older || record.generation != messenger_.get_generation())) {
+      plan_truncations(record, is_rollback);
     }
-    if (!names && record.generation == 0 && !record.append_files.empty()) {
+    if (is_rollback && record.generation == 0 && !record.append_files.empty()) {
       wire::StoreStopSizesRequestT sizes;
       sizes.paths = record.request->append_files;
       std::ranges::transform(record.append_files, std::back_inserter(sizes.sizes), &wire::AppendFileRecordT::size);
@@ -276,7 +313,8 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     }
     const NodeId home = cluster_.get_job_home(record.request->name);
     wire::AdoptJobRequestT request;
-    request.is_rollback = !names;
+    request.is_rollback = is_rollback;
+    request.is_orphaned = names.has_value();
     request.runtime = std::make_unique<wire::JobRuntimeT>();
     request.record = std::make_unique<wire::JobRecordT>(std::move(record));
     adoptions.push_back(call_until_served(*this, messenger_, clock_, home, std::move(request), Lane::kBulk));
@@ -295,10 +333,11 @@ Result<> JobHome::validate_adoption(const wire::AdoptJobRequestT& request) {
 
 Future<> JobHome::adopt_job(wire::AdoptJobRequestT request) {
   co_await validate_adoption(request);
-  if (const std::string& name = request.record->request->name; !request.is_rollback) {
+  if (const std::string& name = request.record->request->name; request.is_orphaned) {
     co_await cluster_.refresh_record();
-    if (!is_recorded_home(name) || !cluster_.find_job_location(name)->is_orphaned || find_job(name) != nullptr) {
-      co_return Ok{};  // It is from an earlier attempt of the drop.
+    if (!is_recorded_home(name) || !cluster_.find_job_location(name)->is_orphaned || find_job(name) != nullptr ||
+        is_rolled_back(*request.record)) {
+      co_return Ok{};  // It is from an earlier attempt of the view change.
     }
   }
   if (const auto restored = restored_files_.find(request.record->id); restored != restored_files_.end()) {

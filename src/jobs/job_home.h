@@ -29,16 +29,17 @@ class JobHome : public AsyncScope {
 
   JobHome(wire::Router& router, JobCluster& cluster, Generation generation);
 
-  Future<std::vector<std::string>> hold_jobs(Duration timeout);
-  std::map<std::string, StepTiming> list_step_timings() const;
-  std::vector<std::string> list_failed_saves() const;
+  Future<std::vector<std::string>> hold_jobs(Duration timeout, GroupScope groups);
+  std::map<std::string, StepTiming> list_step_timings(const GroupScope& groups) const;
+  std::vector<std::string> list_failed_saves(const GroupScope& groups) const;
   void release_jobs();
-  void set_hold_scope(std::vector<std::string> names);
-  Future<> measure_files(Duration timeout);
-  JobCapture capture_jobs(uint64_t max_output_bytes) const;
+  void set_hold_scope(std::vector<std::string> names, std::vector<std::string> groups);
+  Future<> measure_files(Duration timeout, GroupScope groups);
+  JobCapture capture_jobs(uint64_t max_output_bytes, const GroupScope& groups) const;
   uint64_t sum_output_bytes() const;
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
+  bool end_group(const std::string& group);
   void handle_cluster_change();
   Future<> wait_for_hand_overs();
   void request_rebalance();
@@ -81,6 +82,8 @@ class JobHome : public AsyncScope {
   Future<> remove_job(std::string name);
 
   bool is_recorded_home(const std::string& name) const;
+  /// Whether the group of the job has been rolled back since `record` was created or restored.
+  bool is_rolled_back(const wire::JobRecordT& record) const;
   static Result<> validate_adoption(const wire::AdoptJobRequestT& request);
   Job* find_job(const std::string& name) const;
   Job* find_job_by_id(uint64_t job_id) const;

@@ -56,9 +56,10 @@ Error make_ended_error(const wire::JobRecordT& record) {
   }
   return make_error(ErrorCode::kConflict,
                     "job '{}' {} ({}); to continue it, find a cut that holds it with `floe cuts`, then run "
-                    "`floe restore --cut ID`",
+                    "`floe restore {}--cut ID`",
                     record.request->name, record.state == JobState::kFailed ? "has failed" : "is interrupted",
-                    record.reason);
+                    record.reason,
+                    record.request->group.empty() ? "" : fmt::format("--group {} ", record.request->group));
 }
 
 /// Starts `action`, unless `is_started`, and returns whether it has taken effect.
@@ -149,6 +150,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
     co_await job->continue_in_allocation(*request.request);
     co_return co_await confirm_job(*job);
   }
+  co_await cluster_.check_new_job(*request.request);
   std::vector<uint64_t> inherited_ids = list_inherited_request_ids(find_job(request.request->name));
   if (const Job* job = find_job(request.request->name); job == nullptr) {
     co_await make_room_for_job();
@@ -159,6 +161,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   }
   wire::JobRecordT record = create_record(request.id, get_next_creation_index(), std::move(*request.request));
   record.superseded_request_ids = std::move(inherited_ids);
+  record.rollback_version = cluster_.get_rollback_version(record.request->group);
   wire::JobRuntimeT runtime;
   runtime.needs_checkpoint = true;
   runtime.age_seconds = 0;

@@ -107,7 +107,7 @@ Future<> Job::activate_hosts() {
   const Result<> result = co_await record_hosts(hosts, true).as_result();
   planned_hosts_.clear();
   // No release follows in a freeze. One follows a checkpoint, and frequent checkpoints must not postpone it for ever.
-  if (result && (!home_.is_holding_job(record_.request->name) || cluster_.is_holding_for_checkpoint())) {
+  if (result && (!home_.is_holding_job(*record_.request) || cluster_.is_holding_for_checkpoint())) {
     add_active_hosts(hosts);
   } else {
     record_location().detach();
@@ -154,6 +154,8 @@ Future<> Job::release_finished_hosts() {
   bypass_finished_hosts(hosts);
   wire::AssignTasksRequestT removal;
   removal.job_id = record_.id;
+  removal.group = record_.request->group;
+  removal.rollback_version = record_.rollback_version;
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {

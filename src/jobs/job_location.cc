@@ -39,7 +39,9 @@ wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) const {
           .is_changed = pending_recording_count_ > 0,
           .job_id = record_.id,
           .task_count = record_.request->task_count,
-          .idle_hosts = idle_hosts};
+          .idle_hosts = idle_hosts,
+          .group = record_.request->group,
+          .rollback_version = record_.rollback_version};
 }
 
 Future<> Job::try_record_location() {

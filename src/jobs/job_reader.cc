@@ -36,8 +36,7 @@ void Job::set_reader_connected(bool is_connected) {
 bool Job::is_output_blocked() const {
   // A task that is blocked in `write` reaches no boundary, so output is spooled while anything waits for one.
   return is_reader_connected_ && output_.get_unread_size() > kMaxUnreadSize && !is_assigning_ && !is_ending() &&
-         !runtime_.is_rebalance_requested && !runtime_.is_pause_requested &&
-         !home_.is_holding_job(record_.request->name);
+         !runtime_.is_rebalance_requested && !runtime_.is_pause_requested && !home_.is_holding_job(*record_.request);
 }
 
 void Job::notify_if_output_unblocked() {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/groups.h"
 #include "base/hash.h"
 #include "base/pages.h"
 #include "base/probe.h"
@@ -76,6 +77,7 @@ Result<std::vector<wire::JobRecordT>> parse_snapshot(const Buffer& bytes) {
 
 Result<> validate_run_request(const wire::RunJobRequestT& request) {
   FLOE_RETURN_IF_ERROR(validate_name(request.name));
+  FLOE_RETURN_IF_ERROR(validate_group(request.group));
   if (request.task_count == 0 || request.task_count > kMaxTaskCount) {
     return make_error(ErrorCode::kInvalidArgument, "task count {} is not between 1 and {}", request.task_count,
                       kMaxTaskCount);
@@ -164,7 +166,8 @@ wire::JobSummaryT summarize_record(const wire::JobRecordT& record) {
           .has_saved = saves.has_saved,
           .saved_step_index = saves.saved_step_index,
           .save_failure = saves.failure,
-          .is_save_behind = saves.is_behind};
+          .is_save_behind = saves.is_behind,
+          .group = record.request->group};
 }
 
 void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress) {

@@ -65,7 +65,7 @@ void Job::handle_save_event(const wire::TaskEventT& event) {
     saves.reported_outcome = SaveOutcome::kSaved;
   } else if (!saves.has_saved && !std::exchange(is_first_save_requested_, true)) {
     // Only a save shows that the job is protected. Posted, because the checkpoint calls back into this home.
-    post(guard([this] { cluster_.checkpoint_new_job().detach(); }));
+    post(guard([this] { cluster_.checkpoint_new_job(record_.request->group).detach(); }));
   }
 }
 
@@ -98,7 +98,7 @@ void Job::end_save_attempt() {
   if (have_ranks_ended) {
     saves.rank_step_index = saves.saved_step_index;
     saves.last_file_version = get_file_version() + 2;
-    plan_truncations(record_, messenger_.get_generation(), true);
+    plan_truncations(record_, true);
   }
 }
 

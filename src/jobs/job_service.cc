@@ -28,19 +28,31 @@ JobService::JobService(wire::Router& router, wire::ClientDispatcher& clients, Ra
 
 JobService::~JobService() = default;
 
-Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout) { return home_->hold_jobs(timeout); }
+Future<std::vector<std::string>> JobService::hold_jobs(Duration timeout, GroupScope groups) {
+  return home_->hold_jobs(timeout, std::move(groups));
+}
 
-std::map<std::string, StepTiming> JobService::list_step_timings() const { return home_->list_step_timings(); }
+std::map<std::string, StepTiming> JobService::list_step_timings(const GroupScope& groups) const {
+  return home_->list_step_timings(groups);
+}
 
-std::vector<std::string> JobService::list_failed_saves() const { return home_->list_failed_saves(); }
+std::vector<std::string> JobService::list_failed_saves(const GroupScope& groups) const {
+  return home_->list_failed_saves(groups);
+}
 
 void JobService::release_jobs() { home_->release_jobs(); }
 
-void JobService::set_hold_scope(std::vector<std::string> names) { home_->set_hold_scope(std::move(names)); }
+void JobService::set_hold_scope(std::vector<std::string> names, std::vector<std::string> groups) {
+  home_->set_hold_scope(std::move(names), std::move(groups));
+}
 
-Future<> JobService::measure_files(Duration timeout) { return home_->measure_files(timeout); }
+Future<> JobService::measure_files(Duration timeout, GroupScope groups) {
+  return home_->measure_files(timeout, std::move(groups));
+}
 
-JobCapture JobService::capture_jobs(uint64_t max_output_bytes) { return home_->capture_jobs(max_output_bytes); }
+JobCapture JobService::capture_jobs(uint64_t max_output_bytes, const GroupScope& groups) {
+  return home_->capture_jobs(max_output_bytes, groups);
+}
 
 uint64_t JobService::sum_output_bytes() const { return home_->sum_output_bytes(); }
 
@@ -53,6 +65,13 @@ void JobService::unlock_jobs() {
 
 Future<> JobService::restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names) {
   return home_->restore_jobs(std::move(snapshot), is_paused, std::move(names));
+}
+
+std::optional<std::string> JobService::find_job_group(uint64_t job_id) const { return host_->find_job_group(job_id); }
+
+bool JobService::end_group(const std::string& group) {
+  const bool has_jobs = home_->end_group(group);
+  return host_->end_group(group) || has_jobs;
 }
 
 void JobService::handle_cluster_change() { home_->handle_cluster_change(); }

@@ -30,25 +30,26 @@ class JobService : public AsyncScope {
   /// there until `release_jobs`. A job created meanwhile is held before its first step. Completes, with the output so
   /// far at the home, once all are held or after `timeout`, with the names of those that are not; they are still held
   /// when they reach a boundary. May be called again before `release_jobs`.
-  Future<std::vector<std::string>> hold_jobs(Duration timeout);
+  /// It waits only for the jobs of `groups`.
+  Future<std::vector<std::string>> hold_jobs(Duration timeout, GroupScope groups = {});
   void release_jobs();
   /// By name, for the running jobs whose home is this node.
-  std::map<std::string, StepTiming> list_step_timings() const;
+  std::map<std::string, StepTiming> list_step_timings(const GroupScope& groups = {}) const;
   /// As `HoldJobsReply.save_failures`.
-  std::vector<std::string> list_failed_saves() const;
-  /// Limits `hold_jobs` to the jobs in `names`, and releases the others. An empty list means all jobs.
-  void set_hold_scope(std::vector<std::string> names);
+  std::vector<std::string> list_failed_saves(const GroupScope& groups = {}) const;
+  /// Limits `hold_jobs` to the jobs in `names` or `groups`, and releases the others. Two empty lists mean all jobs.
+  void set_hold_scope(std::vector<std::string> names, std::vector<std::string> groups);
 
   /// Completes once the tasks of earlier generations on this node have released their files, or after a timeout.
   Future<> wait_for_killed_processes() { return launcher_.wait_for_killed_processes(); }
 
   /// Measures the append-only files of the jobs whose home is this node, for at most `timeout`. Called at a cut's stop
   /// point before `capture_jobs`, so that each size includes what every job has written.
-  Future<> measure_files(Duration timeout);
+  Future<> measure_files(Duration timeout, GroupScope groups = {});
   /// Called while no client can write. A running job that is not held is captured mid-step: it repeats the step if it
   /// is restartable, and is otherwise restored as interrupted.
   /// Above `max_output_bytes` for all jobs together, it omits the oldest output of the jobs that have the most.
-  JobCapture capture_jobs(uint64_t max_output_bytes = UINT64_MAX);
+  JobCapture capture_jobs(uint64_t max_output_bytes = UINT64_MAX, const GroupScope& groups = {});
   /// The output that `capture_jobs` would save with no limit.
   uint64_t sum_output_bytes() const;
 
@@ -60,8 +61,12 @@ class JobService : public AsyncScope {
   void unlock_jobs();
 
   /// Sends each job of `snapshot`, from any node of an earlier generation, to its home. Every node is locked.
-  /// With `names`, those of orphaned jobs, it leaves out all other jobs and rolls no file back.
+  /// With `names`, those of orphaned jobs, it leaves out all other jobs, and rolls files back only if their group
+  /// is rolling back.
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names = std::nullopt);
+  /// Kills the tasks and forgets the jobs of a group that is rolled back. Returns whether this node had any.
+  bool end_group(const std::string& group);
+
   /// Starts to hand over the jobs that have a better home. Call it whenever a result of the JobCluster changes.
   void handle_cluster_change();
   /// Called at the stop point of a cut, once `JobCluster::may_move_jobs` is false. Completes once no job is in transit.
@@ -75,6 +80,8 @@ class JobService : public AsyncScope {
 
   /// The jobs whose home is this node.
   std::vector<wire::JobSummaryT> list_jobs() const;
+  /// The group of the job, if this node hosts it.
+  std::optional<std::string> find_job_group(uint64_t job_id) const;
   /// The tasks that this node hosts.
   uint32_t get_task_count() const;
   /// A recent upper estimate of the time that this node's tasks take to reach a boundary or to yield.

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/groups.h"
 #include "base/probe.h"
 #include "jobs/job_record.h"
 #include "wire/task_protocol.h"
@@ -61,6 +62,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   }
   set_variable(command.environment, kJobNameVariable, request.name);
   set_variable(command.environment, kJobIdVariable, job_id);
+  set_variable(command.environment, kGroupVariable, format_group(request.group));
   set_variable(command.environment, kTaskIndexVariable, index_);
   set_variable(command.environment, kTaskCountVariable, request.task_count);
   set_variable(command.environment, kTaskTokenVariable, token_);

@@ -69,6 +69,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   if (assignment.request) {
     request_ = std::move(*assignment.request);
   }
+  request_.group = assignment.group;
   observer_.set_phase_source(job_id_, nullptr);
   reporter_.reset();
   links_.reset();
@@ -192,7 +193,7 @@ Future<> TaskGroup::drain_messages() {
 
 Future<> TaskGroup::finish_assignment() {
   const std::shared_ptr<const TaskSegment> segment = segment_;
-  co_await cluster_.protect_task_files();
+  co_await cluster_.protect_task_files(get_job_group());
   while (segment == segment_) {
     if (!links_ || !links_->is_sending()) {
       const Result<> result = co_await drain_messages().as_result();

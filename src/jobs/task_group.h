@@ -56,6 +56,8 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   LocalTask* find_task(uint64_t token) const;
   void handle_task_change();
 
+  /// The group of the job, in the sense of `--group`.
+  const std::string& get_job_group() const { return request_.group; }
   uint32_t get_task_count() const { return static_cast<uint32_t>(tasks_.size() + retired_tasks_.size()); }
   bool has_active_task() const;
   bool is_at_home() const { return reports_.get_home() == messenger_.get_self(); }

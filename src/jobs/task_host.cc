@@ -196,6 +196,15 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
     co_return make_error(ErrorCode::kUnavailable, "node {} has been dropped since the assignment",
                          messenger_.get_self());
   }
+  const std::string job_group = assignment.group;
+  const uint64_t rollback_version = assignment.rollback_version;
+  const auto check_current = [&]() -> Result<> {
+    if (rollback_version < cluster_.get_rollback_version(job_group)) {
+      return make_error(ErrorCode::kUnavailable, "group {} has been rolled back", format_group(job_group));
+    }
+    return Ok{};
+  };
+  co_await check_current();
   const uint64_t job_id = assignment.job_id;
   const bool is_removal = assignment.tasks.empty();
   const bool has_failed = assignment.must_kill;
@@ -205,13 +214,14 @@ Future<> TaskHost::assign_tasks(NodeId home, wire::AssignTasksRequestT assignmen
     group->set_launch_allowed(is_launch_allowed_);
   }
   co_await group->assign_tasks(home, std::move(assignment));
+  co_await check_current();
   if (is_removal) {
     groups_.erase(job_id);
   }
   if (is_removal && !has_failed) {
     // The job needs this node until the reply, so the node must not yet report that it has no task.
     ++syncing_group_count_;
-    const Result<> result = co_await cluster_.protect_task_files().as_result();
+    const Result<> result = co_await cluster_.protect_task_files(job_group).as_result();
     --syncing_group_count_;
     co_return result;
   }
@@ -241,6 +251,10 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
         wire::JobMountT{.path = mount.path, .inode = mount.inode, .is_remote = mount.is_remote}));
   }
   co_return std::move(reply);
+}
+
+bool TaskHost::end_group(const std::string& group) {
+  return absl::erase_if(groups_, [&](const auto& entry) { return entry.second->get_job_group() == group; }) > 0;
 }
 
 void TaskHost::allow_launches() {

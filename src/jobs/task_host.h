@@ -21,12 +21,17 @@ class TaskHost : public AsyncScope {
 
   /// No process is started before this call.
   void allow_launches();
+  /// Kills the tasks of the jobs of `group`. Returns whether there were any.
+  bool end_group(const std::string& group);
   void handle_child_arrival(NodeId child, wire::BarrierArrivalT arrival);
 
   uint32_t get_task_count() const;
   bool has_groups() const { return !groups_.empty() || syncing_group_count_ > 0; }
   uint32_t get_job_task_count(uint64_t job_id) const {
     return groups_.contains(job_id) ? groups_.at(job_id)->get_task_count() : 0;
+  }
+  std::optional<std::string> find_job_group(uint64_t job_id) const {
+    return groups_.contains(job_id) ? std::optional(groups_.at(job_id)->get_job_group()) : std::nullopt;
   }
   Duration get_boundary_delay() const;
   Duration predict_boundary_wait(Duration lead_time) const;

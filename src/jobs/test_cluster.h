@@ -42,7 +42,7 @@ class TestCluster : public TestJobCluster {
 
   std::vector<NodeId> get_task_hosts() const override { return task_hosts; }
   std::vector<NodeId> get_default_task_hosts() const override { return task_hosts; }
-  Future<> checkpoint_new_job() override { return on_new_job ? on_new_job() : Ok{}; }
+  Future<> checkpoint_new_job(const std::string& /*group*/) override { return on_new_job ? on_new_job() : Ok{}; }
 
   void set_program(const sim::SimulatedLauncher::Program& program) {
     for (Node& node : nodes) {

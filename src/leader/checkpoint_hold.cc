@@ -18,19 +18,31 @@ constexpr Duration kMaxPollPeriod = 1s;
 
 }  // namespace
 
-std::vector<NodeId> list_needed_nodes(const LeaderContext& context) {
+std::vector<NodeId> list_needed_nodes(const LeaderContext& context, const GroupScope& groups) {
   const ClusterRecord& record = context.get_record();
+  const auto has_changed_only_others = [&](NodeId node) {
+    const std::vector<std::string> changed_groups = list_changed_groups(record, {node});
+    return !changed_groups.empty() && std::ranges::none_of(changed_groups, [&](const std::string& group) {
+      return includes_group(groups, group);
+    });
+  };
   std::vector<NodeId> nodes = list_participants(record);
   std::erase_if(nodes, [&](NodeId node) {
     const bool is_dead = !context.monitor.is_reachable(node) || context.monitor.has_restarted(node);
-    return is_dead && !contains_node(record.homes, node) && !contains_node(list_job_homes(record), node) &&
-           context.monitor.get_report(node).owned_count == 0;
+    return is_dead && !contains_node(record.homes, node) && !contains_node(list_job_homes(record, groups), node) &&
+           (context.monitor.get_report(node).owned_count == 0 || has_changed_only_others(node));
   });
   return nodes;
 }
 
+bool CheckpointHold::has_lost_node() const {
+  return std::ranges::any_of(list_needed_nodes(context_, groups_), [this](NodeId node) {
+    return context_.monitor.has_restarted(node) || context_.monitor.get_silence(node) >= context_.options.node_timeout;
+  });
+}
+
 Future<bool> CheckpointHold::advance_hold(Duration remaining_time) {
-  const std::vector<NodeId> nodes = list_needed_nodes(context_);
+  const std::vector<NodeId> nodes = list_needed_nodes(context_, groups_);
   const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(nodes);
   const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(nodes);
   if (!silent_nodes.empty() || !restarted_nodes.empty()) {
@@ -43,7 +55,7 @@ Future<bool> CheckpointHold::advance_hold(Duration remaining_time) {
     co_return co_await wait_for_jobs(nodes, remaining_time);
   }
   if (contact_ == Contact::kFailed) {
-    stops_.set_holding_jobs(false);
+    stops_.set_holding_jobs(groups_, false);
     co_await sleep_for(context_.clock, std::min(kRetryDelay, remaining_time));
   }
   if (silent_nodes.empty() && restarted_nodes.empty()) {
@@ -78,13 +90,14 @@ Future<bool> CheckpointHold::wait_for_jobs(std::vector<NodeId> nodes, Duration r
       scope.push_back(job.name);
     }
   }
-  stops_.set_holding_jobs(true, scope);
+  stops_.set_holding_jobs(groups_, true, scope);
 
   const Duration wait_time =
       std::min(std::clamp(from_seconds(horizon_seconds / 8), kMinPollPeriod, kMaxPollPeriod), remaining_time);
   wire::HoldJobsRequestT request;
   request.directive = stops_.take_directive();
   request.timeout_seconds = to_seconds(wait_time);
+  request.groups = groups_;
   const auto replies =
       co_await context_.broadcaster.gather<wire::HoldJobsReplyT>(nodes, request, wait_time + kAnswerTimeout)
           .as_result();
@@ -121,6 +134,11 @@ void CheckpointHold::record_replies(const std::vector<wire::HoldJobsReplyT>& rep
         job.wait_seconds = std::max(job.wait_seconds, (to_seconds(now - found->second) - job.step_seconds) / 2);
         job.step_seconds = std::max(job.step_seconds, job.wait_seconds);
       }
+      // Two jobs whose processes exit slowly would otherwise release each other in turn.
+      if (const auto since = previous_times.find(job.name); since != previous_times.end()) {
+        stop_seconds_[job.name] = std::max(stop_seconds_[job.name], to_seconds(now - since->second));
+      }
+      job.step_seconds = std::max(job.step_seconds, stop_seconds_[job.name]);
     }
   }
 }

@@ -173,10 +173,11 @@ Future<> Compactor::run_round(Requests requests) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::erase_if(requests, [&](const auto& entry) { return !contains_node(nodes, entry.first); });
   const ClusterRecord record = context_.get_record();
-  std::map<CutId, wire::CutRootT> roots;
+  using PartKey = std::pair<CutId, std::string>;
+  std::map<PartKey, wire::CutRootT> roots;
   for (const auto& cut : record.cuts) {
     wire::CutRootT root = co_await permit->make_preemptible(read_cut_root(store_, *cut->root));
-    roots[cut->id] = std::move(root);
+    roots[PartKey(cut->id, cut->group)] = std::move(root);
   }
   for (const wire::CutRootT& root : std::views::values(roots)) {
     assign_manifests(root, nodes, requests);
@@ -200,7 +201,7 @@ Future<> Compactor::run_round(Requests requests) {
                            new_manifests[node].size(), request.manifests.size());
     }
   }
-  std::map<CutId, wire::BlobT> new_roots;
+  std::map<PartKey, wire::BlobT> new_roots;
   for (auto& entry : roots) {
     wire::CutRootT root = entry.second;
     for (const auto& manifest : root.manifests) {
@@ -211,7 +212,7 @@ Future<> Compactor::run_round(Requests requests) {
       }
     }
     if (root != entry.second) {
-      root.format_version = kCutFormatVersion;
+      root.format_version = std::max(root.format_version, kCutFormatVersion);
       wire::BlobT blob =
           co_await permit->make_preemptible(fail_without_space(store_.write_blob(wire::serialize(root))));
       new_roots[entry.first] = std::move(blob);
@@ -222,8 +223,8 @@ Future<> Compactor::run_round(Requests requests) {
   }
   count_probe<"control.cut_compacted">();
   RecordWriter::Mutation replace_roots = [new_roots = std::move(new_roots)](ClusterRecord& next) -> Result<> {
-    for (const auto& [id, root] : new_roots) {
-      if (wire::StoredCutT* cut = find_cut(next, id)) {
+    for (const auto& [key, root] : new_roots) {
+      if (wire::StoredCutT* cut = find_cut_part(next, key.first, key.second)) {
         *cut->root = root;
       }
     }

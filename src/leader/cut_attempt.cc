@@ -10,6 +10,7 @@
 #include "control/dirty_credit.h"
 #include "control/disk_state.h"
 #include "control/file_sync_agent.h"
+#include "control/local_groups.h"
 #include "control/timing.h"
 #include "jobs/job_cluster.h"
 #include "leader/capacity.h"
@@ -26,67 +27,82 @@ namespace {
 constexpr Duration kHoldPollPeriod = 250ms;
 
 /// A node forgets its failed syncs when it restarts.
-std::set<std::string> list_inherited_failed_files(const ClusterRecord& record) {
-  const wire::StoredCutT* cut = find_cut(record, record.base_cut);
-  if (cut == nullptr || (record.restore_request_id != 0 && record.restored_cut == cut->id)) {
+std::set<std::string> list_inherited_failed_files(const ClusterRecord& record, const std::string& group) {
+  const wire::StoredCutT* cut = find_base_cut(record, group);
+  if (cut == nullptr || get_group(record, group).requested_cut == cut->id) {
     return {};
   }
   return {cut->failed_files.begin(), cut->failed_files.end()};
 }
 
-/// Makes the writes that `record` shows after its base cut count as made after the stop point of `epoch`.
-void extend_recorded_writes(ClusterRecord& record, Epoch epoch) {
-  const auto extend = [&](Epoch write_epoch) {
-    return is_after_base_cut(record, write_epoch) ? std::max(write_epoch, epoch) : write_epoch;
-  };
-  record.plain_write_epoch = extend(record.plain_write_epoch);
-  for (wire::JobWrite& write : record.job_writes) {
-    write = {write.job_id(), extend(write.epoch())};
+/// Adds what `replies`, those of `nodes`, say of the files and the disks to `part`.
+void add_node_reports(const ClusterRecord& record, const std::vector<NodeId>& nodes,
+                      const std::vector<wire::FlushReplyT>& replies, wire::StoredCutT& part) {
+  std::set<std::string> unsynced_files;
+  std::set<std::string> failed_files = list_inherited_failed_files(record, part.group);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const wire::FlushReplyT& reply = replies[index];
+    if (reply.has_nonlocal_disk && depends_on_node(*record.placement, nodes[index])) {
+      ++part.nonlocal_disk_count;
+    }
+    if (!reply.unsynced_files.empty()) {
+      part.unsynced_file_nodes.push_back(nodes[index]);
+      unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
+    }
+    failed_files.insert(reply.failed_files.begin(), reply.failed_files.end());
+  }
+  std::copy_n(failed_files.begin(), std::min(failed_files.size(), kMaxUnsyncedFileCount),
+              std::back_inserter(part.failed_files));
+  unsynced_files.merge(failed_files);
+  std::copy_n(unsynced_files.begin(), std::min(unsynced_files.size(), kMaxUnsyncedFileCount),
+              std::back_inserter(part.unsynced_files));
+}
+
+void add_flushed_group(NodeId node, wire::FlushedGroupT flushed, SavedGroup& saved, wire::CutRootT& root) {
+  if (!flushed.keeps_changing) {
+    saved.saved_nodes.push_back(node);
+  }
+  saved.part.stored_bytes += flushed.stored_bytes;
+  std::ranges::move(flushed.jobs, std::back_inserter(saved.part.jobs));
+  root.page_count += flushed.page_count;
+  if (flushed.manifest) {
+    wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
+    reference.node = node;
+    reference.blob = std::move(flushed.manifest);
   }
 }
+
 /// The nodes flush from their capture on, so the request for the result may wait this long behind their resumption.
 constexpr Duration kMaxResumeTime = 50ms;
 
 }  // namespace
-
-wire::CutReplyT describe_last_cut(const ClusterRecord& record) {
-  const wire::StoredCutT& cut = *record.cuts.back();
-  const uint32_t redundancy = std::max(0, predict_redundancy(*record.placement, list_unreliable_disks(record)));
-  wire::CutReplyT reply{.outcome = wire::CutOutcome::kCompleted,
-                        .cut = cut.id,
-                        .redundancy = redundancy - std::min(redundancy, cut.nonlocal_disk_count),
-                        .unsynced_files = cut.unsynced_files};
-  for (const auto& job : cut.jobs) {
-    if (job->is_output_truncated) {
-      reply.truncated_output_jobs.push_back(job->name);
-    }
-    if (job->state == wire::JobState::kInterrupted || job->is_save_behind) {
-      reply.interrupted_jobs.push_back(job->name);
-    }
-    if (job->is_save_behind) {
-      reply.earlier_save_jobs.push_back(job->name);
-    }
-  }
-  return reply;
-}
 
 bool has_tasks(const LeaderContext& context) {
   return std::ranges::any_of(list_participants(context.get_record()),
                              [&](NodeId node) { return context.monitor.get_health(node).last_task_count > 0; });
 }
 
-CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline)
+CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline,
+                       GroupScope groups)
     : context_(context),
       stops_(stops),
       store_(store),
+      groups_(std::move(groups)),
       deadline_(deadline),
       wait_deadline_(deadline),
       total_wait_time_(get_remaining_time()) {}
 
 CutAttempt::~CutAttempt() {
   if (!is_image_) {
-    stops_.set_holding_jobs(false);
+    stops_.set_holding_jobs(groups_, false);
     stops_.set_early_flush(EarlyFlush::kOff);
+  }
+}
+
+void CutAttempt::preempt() {
+  if (!has_begun_commit_) {
+    is_preempted_ = true;
+    abandon();
   }
 }
 
@@ -106,7 +122,7 @@ Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) 
   if (kind != wire::CutKind::kFreeze) {
     co_return co_await run_phases(kind, is_alarm);
   }
-  const std::vector<NodeId> initial_nodes = list_needed_nodes(context_);
+  const std::vector<NodeId> initial_nodes = list_needed_nodes(context_, groups_);
   const Epoch initial_directory_epoch = context_.get_record().directory_epoch;
   run_in_background("supervising the freeze", supervise_freeze());
   Result<wire::CutReplyT> reply = co_await run_phases(kind, is_alarm).as_result();
@@ -124,7 +140,7 @@ Future<bool> CutAttempt::wait_for_drop(std::vector<NodeId> initial_nodes, Epoch 
   while (is_drop_expected(context_)) {
     co_await when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
   }
-  co_return list_needed_nodes(context_) != (nodes_.empty() ? initial_nodes : nodes_) ||
+  co_return list_needed_nodes(context_, groups_) != (nodes_.empty() ? initial_nodes : nodes_) ||
       context_.get_record().directory_epoch != initial_directory_epoch;
 }
 
@@ -161,7 +177,7 @@ std::vector<NodeId> CutAttempt::list_nodes_to_stop() const {
   const ClusterRecord& record = context_.get_record();
   return is_image_
              ? subtract_nodes(list_participants(record), subtract_nodes(list_unavailable_nodes(context_), record.homes))
-             : list_needed_nodes(context_);
+             : list_needed_nodes(context_, groups_);
 }
 
 bool CutAttempt::restart_without_unneeded_nodes() {
@@ -174,7 +190,7 @@ bool CutAttempt::restart_without_unneeded_nodes() {
 }
 
 Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm) {
-  const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes(context_));
+  const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes(context_, groups_));
   if (!restarted_nodes.empty() && (kind != wire::CutKind::kFreeze || !is_drop_expected(context_))) {
     begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
@@ -187,11 +203,11 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   begin_phase("recording the cut in etcd");
   co_await std::move(prepared);
 
-  Future<wire::CutRootT> capture = stop_and_capture(kWholeSpace);
+  Future<Roots> capture = stop_and_capture(kWholeSpace);
   if (kind == wire::CutKind::kCheckpoint) {
     capture = restart_on_silence(std::move(capture));
   }
-  wire::CutRootT root = co_await std::move(capture);
+  Roots roots = co_await std::move(capture);
   if (has_captured_unheld_job_ &&
       (kind == wire::CutKind::kCheckpoint || (!is_awaiting_jobs_ && get_remaining_wait_time(kind) > 0s))) {
     is_preempted_ = true;
@@ -199,7 +215,7 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
     co_return make_error(ErrorCode::kConflict, "a job was not held at the stop point");
   }
   if (kind == wire::CutKind::kCheckpoint) {
-    stops_.set_holding_jobs(false);
+    stops_.set_holding_jobs(groups_, false);
     stops_.resume();
     co_await with_timeout(context_.clock, stops_.send_directive(), kMaxResumeTime).as_result();
   } else {
@@ -207,31 +223,38 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   }
   // The other half of the time is for the root and the commit, which may share a disk with the files.
   const Duration file_sync_timeout = std::max<Duration>((wait_deadline_ - context_.clock.now()) / 2, 1ms);
-  wire::StoredCutT cut = co_await flush(std::move(root), file_sync_timeout);
-  add_files_of_omitted_nodes(context_, nodes_, cut);
-  add_unflushed_files(cut, cut.unsynced_files);
-  cut.id = *cut_;
-  cut.is_freeze = kind == wire::CutKind::kFreeze;
+  SavedCut cut = co_await flush(std::move(roots), file_sync_timeout);
+  for (SavedGroup& saved : cut.groups) {
+    add_files_of_omitted_nodes(context_, nodes_, saved.part);
+    add_unflushed_files(saved.part, saved.part.unsynced_files);
+    saved.part.id = *cut_;
+    saved.part.is_partial = !omitted_groups_.empty();
+    saved.part.is_freeze = kind == wire::CutKind::kFreeze && !saved.part.is_partial;
+  }
+  if (kind == wire::CutKind::kFreeze) {
+    cut.omitted_groups = omitted_groups_;
+  }
   co_await commit(std::move(cut));
   wire::CutReplyT reply = describe_last_cut(context_.get_record());
   reply.flushed_bytes = flushed_bytes_;
   co_return std::move(reply);
 }
 
-Future<wire::StoredCutT> CutAttempt::capture_and_flush_image(PageRun range) {
-  wire::CutRootT root = co_await stop_and_capture(range);
+Future<SavedCut> CutAttempt::capture_and_flush_image(PageRun range) {
+  Roots roots = co_await stop_and_capture(range);
   stops_.resume();
-  co_return co_await flush(std::move(root), 0s);
+  co_return co_await flush(std::move(roots), 0s);
 }
 
 Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lease) {
   is_image_ = true;
   // A stop that waits for a node in vain would keep the jobs from the boundary that a freeze waits for.
-  Future<wire::StoredCutT> saving = supervise_future(*this, capture_and_flush_image(range), [this] {
+  Future<SavedCut> saving = supervise_future(*this, capture_and_flush_image(range), [this] {
     restart_without_unneeded_nodes();
     return context_.monitor.wait_for_reports();
   });
-  const wire::StoredCutT image = co_await std::move(saving);
+  const SavedCut saved = co_await std::move(saving);
+  const wire::StoredCutT& image = saved.groups.front().part;
   lease.root = std::make_unique<wire::BlobT>(*image.root);
   RecordWriter::Mutation add_lease = [lease = std::move(lease)](ClusterRecord& record) -> Result<> {
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
@@ -245,9 +268,10 @@ Future<> CutAttempt::prepare(bool is_alarm) {
   const bool is_first_attempt = !stops_.is_frozen() && stops_.get_freeze_state() != FreezeState::kAlarmAwaitingJobs;
   const TimePoint deadline = can_jobs_advance() ? wait_deadline_ : context_.clock.now();
   return context_.writer.update_unreplicated(
-      [cut = cut_, is_alarm, is_first_attempt, deadline](ClusterRecord& record) -> Result<> {
+      [cut = cut_, groups = groups_, is_alarm, is_first_attempt, deadline](ClusterRecord& record) -> Result<> {
         *cut = record.preparing_cut = ++record.last_cut_id;
-        record.is_alarmed = is_alarm;
+        set_alarmed(record, is_alarm);
+        remove_unused_groups(record, groups);
         record.is_first_attempt = is_first_attempt;
         record.cut_deadline = {record.term, deadline.time_since_epoch().count()};
         ++record.epoch;
@@ -296,8 +320,8 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
   uint64_t synced_version = 0;
   while (true) {
     while (get_remaining_time() > kAnswerTimeout && is_drop_expected(context_) &&
-           subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_)) !=
-               list_needed_nodes(context_)) {
+           subtract_nodes(list_needed_nodes(context_, groups_), list_unavailable_nodes(context_)) !=
+               list_needed_nodes(context_, groups_)) {
       co_await when_any(sleep_for(context_.clock, kRetryDelay), context_.writer.wait_for_change());
       restart_wait();
     }
@@ -308,10 +332,11 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
     wire::HoldJobsRequestT request;
     request.directive = stops_.take_directive();
     request.timeout_seconds = to_seconds(wait_time);
+    request.groups = groups_;
     const Duration timeout = std::min(wait_time + kAnswerTimeout, get_remaining_time());
-    const std::vector<NodeId> needed_nodes = list_needed_nodes(context_);
+    const std::vector<NodeId> needed_nodes = list_needed_nodes(context_, groups_);
     const auto are_all_needed = [this, needed_nodes] {
-      return std::ranges::includes(list_needed_nodes(context_), needed_nodes);
+      return std::ranges::includes(list_needed_nodes(context_, groups_), needed_nodes);
     };
     // A request to a dead node must not outlast its drop.
     Future<std::vector<wire::HoldJobsReplyT>> call =
@@ -337,12 +362,13 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
     // A node that is joining refuses until it has adopted the record that admits it.
     if (const uint64_t version = context_.get_record().version;
         replies.has_error(ErrorCode::kUnavailable) && std::exchange(synced_version, version) != version) {
-      const std::vector<NodeId> nodes = subtract_nodes(list_needed_nodes(context_), list_unavailable_nodes(context_));
+      const std::vector<NodeId> nodes =
+          subtract_nodes(list_needed_nodes(context_, groups_), list_unavailable_nodes(context_));
       co_await context_.broadcaster.sync_record(nodes, std::min(kAnswerTimeout, get_remaining_time())).as_result();
       continue;
     }
     // A silent node would fail the stop as well, so it is awaited until it answers, can be left out or is lost.
-    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {
+    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_, groups_), [this](NodeId node) {
       return context_.monitor.get_silence(node) >= context_.options.node_timeout;
     });
     if (!replies.has_error(ErrorCode::kTimeout) || is_any_lost || get_remaining_time() < kRetryDelay) {
@@ -354,7 +380,7 @@ Future<std::vector<std::string>> CutAttempt::poll_unheld_jobs() {
 }
 
 Future<> CutAttempt::hold_jobs_for_freeze() {
-  stops_.set_holding_jobs(true);
+  stops_.set_holding_jobs(groups_, true);
   while (true) {
     const std::vector<std::string> unheld_jobs = co_await poll_unheld_jobs();
     is_awaiting_jobs_ = !unheld_jobs.empty();
@@ -377,7 +403,7 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
 
 // A silent node is awaited until it answers, can be left out or is lost.
 Future<> CutAttempt::hold_jobs_for_checkpoint() {
-  CheckpointHold& hold = hold_.emplace(context_, stops_);
+  CheckpointHold& hold = hold_.emplace(context_, stops_, groups_);
   const auto get_time_limit = [&] {
     return hold.is_awaiting_node() ? get_remaining_time() : get_remaining_wait_time(wire::CutKind::kCheckpoint);
   };
@@ -391,20 +417,17 @@ Future<> CutAttempt::hold_jobs_for_checkpoint() {
       co_return save_failure.empty() ? Result<>(Ok{}) : Error{ErrorCode::kConflict, save_failure};
     }
     phase_ = hold.is_awaiting_node() ? "contacting the nodes" : "waiting for a step boundary";
-    const bool is_any_lost = std::ranges::any_of(list_needed_nodes(context_), [this](NodeId node) {
-      return context_.monitor.has_restarted(node) ||
-             context_.monitor.get_silence(node) >= context_.options.node_timeout;
-    });
-    if (hold.is_awaiting_node() ? is_any_lost || get_time_limit() <= 0s : !was_awaiting_node && time_limit == 0s) {
+    if (hold.is_awaiting_node() ? hold.has_lost_node() || get_time_limit() <= 0s
+                                : !was_awaiting_node && time_limit == 0s) {
       co_return make_error(ErrorCode::kTimeout, "{}", hold.get_obstacle());
     }
   }
 }
 
 // The stop would otherwise stall every job and writer until the silent node is lost.
-Future<wire::CutRootT> CutAttempt::restart_on_silence(Future<wire::CutRootT> capture) {
+Future<CutAttempt::Roots> CutAttempt::restart_on_silence(Future<Roots> capture) {
   return supervise_future(*this, std::move(capture), [this] {
-    if (!context_.monitor.select_unreachable(nodes_.empty() ? list_needed_nodes(context_) : nodes_).empty()) {
+    if (!context_.monitor.select_unreachable(nodes_.empty() ? list_needed_nodes(context_, groups_) : nodes_).empty()) {
       is_preempted_ = true;
       abandon();
     }
@@ -414,14 +437,27 @@ Future<wire::CutRootT> CutAttempt::restart_on_silence(Future<wire::CutRootT> cap
 
 Future<> CutAttempt::abandon_on_preemption() {
   co_await permit_->wait_for_preemption();
-  if (!has_begun_commit_) {
-    is_preempted_ = true;
-    abandon();
-  }
+  preempt();
   co_return Ok{};
 }
 
-Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
+// An image has one root, with every region.
+CutAttempt::Roots CutAttempt::make_roots() const {
+  const ClusterRecord& record = context_.get_record();
+  Roots roots;
+  for (const std::string& group : is_image_ ? std::vector{kDefaultGroup} : list_groups(record, groups_)) {
+    wire::CutRootT& root = roots[group];
+    root.format_version = record.groups.empty() ? kCutFormatVersion : kGroupCutFormatVersion;
+    for (const auto& region : record.regions) {
+      if (is_image_ || region->group == group) {
+        root.regions.push_back(std::make_unique<wire::RegionT>(*region));
+      }
+    }
+  }
+  return roots;
+}
+
+Future<CutAttempt::Roots> CutAttempt::stop_and_capture(PageRun range) {
   begin_phase("waiting for another stop point");
   permit_ = stops_.enqueue(priority_);
   co_await stops_.wait_for_turn(permit_);
@@ -437,75 +473,92 @@ Future<wire::CutRootT> CutAttempt::stop_and_capture(PageRun range) {
   omitted_nodes_ = subtract_nodes(list_participants(context_.get_record()), nodes_);
   // A transfer in `range` may wait for an omitted node, and an image must not stall all writers for that long.
   const Duration stop_timeout = is_image_ && !omitted_nodes_.empty() ? kMaxStopTime : get_remaining_time();
-  epoch_ = co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range, is_image_);
+  // Without named groups, the capture takes all of `range`, so it need not wait until the regions are final.
+  const bool is_by_region = !is_image_ && !context_.get_record().groups.empty();
+  const GroupScope stopped_groups = is_by_region ? groups_ : GroupScope();
+  epoch_ =
+      co_await stops_.stop(nodes_, StopLevel::kWritesStopped, stop_timeout, false, range, is_image_, stopped_groups);
+  if (is_by_region) {
+    co_await context_.writer.wait_for_queued_updates();
+  }
+  Roots roots = make_roots();
+  if (roots.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "{} has no region and no job", describe_groups(groups_));
+  }
+  omitted_groups_ = list_groups(context_.get_record());
+  std::erase_if(omitted_groups_, [&](const std::string& group) { return roots.contains(group); });
 
   begin_phase("capturing the nodes");
   const Duration measurement_timeout = is_image_
                                            ? 0s
                                            : std::clamp<Duration>((wait_deadline_ - context_.clock.now()) / 8, 1ms,
                                                                   kFileHostLinkTimeout + kFileMeasurementTimeout);
-  const wire::CaptureRequestT request{.is_image = is_image_,
-                                      .epoch = epoch_,
-                                      .first_page = range.first,
-                                      .page_count = range.count,
-                                      .file_measurement_seconds = to_seconds(measurement_timeout)};
+  wire::CaptureRequestT request;
+  request.is_image = is_image_;
+  request.epoch = epoch_;
+  request.file_measurement_seconds = to_seconds(measurement_timeout);
+  for (const std::string& group : std::views::keys(roots)) {
+    wire::CapturedGroupT& captured = *request.groups.emplace_back(std::make_unique<wire::CapturedGroupT>());
+    captured.name = group;
+    for (const PageRun run : is_by_region ? list_group_chunks(context_.get_record(), {group}) : std::vector{range}) {
+      captured.ranges.emplace_back(run.first, run.count);
+    }
+  }
   const auto summaries =
       co_await context_.broadcaster.gather<wire::OwnershipSummaryT>(nodes_, request, get_remaining_time());
   has_captured_unheld_job_ = std::ranges::any_of(summaries, &wire::OwnershipSummaryT::has_unheld_job);
-  wire::CutRootT root;
-  root.format_version = kCutFormatVersion;
-  root.page_count = co_await check_single_ownership(summaries);
+  co_await check_single_ownership(summaries);
+  if (is_by_region) {
+    co_return std::move(roots);
+  }
   co_await context_.writer.wait_for_queued_updates();  // A creation that preceded the stop may still be committing.
-  root.regions = ClusterRecord(context_.get_record()).regions;
-  co_return std::move(root);
+  if (!is_image_ && !context_.get_record().groups.empty()) {
+    preempt();
+    co_return make_error(ErrorCode::kConflict, "the first named group was created at the stop point");
+  }
+  co_return make_roots();
 }
 
-Future<wire::StoredCutT> CutAttempt::flush(wire::CutRootT root, Duration file_sync_timeout) {
+Future<SavedCut> CutAttempt::flush(Roots roots, Duration file_sync_timeout) {
   begin_phase("flushing");
   const wire::FlushRequestT request{.epoch = epoch_, .file_sync_seconds = to_seconds(file_sync_timeout)};
   auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
-  wire::StoredCutT cut;
-  cut.generation = context_.get_record().generation;
-  cut.epoch = epoch_;
-  std::set<std::string> unsynced_files;
-  std::set<std::string> failed_files = list_inherited_failed_files(context_.get_record());
+  SavedCut cut;
+  cut.stopped_nodes = nodes_;
   for (size_t index = 0; index < nodes_.size(); ++index) {
-    wire::FlushReplyT& reply = replies[index];
-    flushed_bytes_ += reply.flushed_bytes;
-    if (!reply.keeps_changing) {
-      saved_nodes_.push_back(nodes_[index]);
+    if (replies[index].groups.size() != roots.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "node {} has flushed {} of {} groups", nodes_[index],
+                           replies[index].groups.size(), roots.size());
     }
-    cut.stored_bytes += reply.stored_bytes;
-    if (reply.has_damaged_fragments) {
-      damaged_nodes_.push_back(nodes_[index]);
-    }
-    if (reply.has_nonlocal_disk && depends_on_node(*context_.get_record().placement, nodes_[index])) {
-      ++cut.nonlocal_disk_count;
-    }
-    if (!reply.unsynced_files.empty()) {
-      cut.unsynced_file_nodes.push_back(nodes_[index]);
-      unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
-    }
-    failed_files.insert(reply.failed_files.begin(), reply.failed_files.end());
-    std::ranges::move(reply.jobs, std::back_inserter(cut.jobs));
-    if (reply.manifest) {
-      wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
-      reference.node = nodes_[index];
-      reference.blob = std::move(reply.manifest);
+    flushed_bytes_ += replies[index].flushed_bytes;
+    if (replies[index].has_damaged_fragments) {
+      cut.damaged_nodes.push_back(nodes_[index]);
     }
   }
-  std::copy_n(failed_files.begin(), std::min(failed_files.size(), kMaxUnsyncedFileCount),
-              std::back_inserter(cut.failed_files));
-  unsynced_files.merge(failed_files);
-  std::copy_n(unsynced_files.begin(), std::min(unsynced_files.size(), kMaxUnsyncedFileCount),
-              std::back_inserter(cut.unsynced_files));
+
   begin_phase("writing the root");
-  wire::BlobT root_blob = co_await store_.write_blob(wire::serialize(root));
-  cut.root = std::make_unique<wire::BlobT>(std::move(root_blob));
+  std::vector<Future<wire::BlobT>> root_writes;
+  for (auto& [group, root] : roots) {
+    SavedGroup& saved = cut.groups.emplace_back();
+    saved.part.generation = context_.get_record().generation;
+    saved.part.epoch = epoch_;
+    saved.part.group = group;
+    add_node_reports(context_.get_record(), nodes_, replies, saved.part);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      add_flushed_group(nodes_[index], std::move(*replies[index].groups[root_writes.size()]), saved, root);
+    }
+    std::ranges::transform(root.regions, std::back_inserter(saved.region_pages), &wire::RegionT::first_page);
+    std::ranges::sort(saved.region_pages);
+    root_writes.push_back(store_.write_blob(wire::serialize(root)));
+  }
+  for (size_t index = 0; index < root_writes.size(); ++index) {
+    wire::BlobT blob = co_await std::move(root_writes[index]);
+    cut.groups[index].part.root = std::make_unique<wire::BlobT>(std::move(blob));
+  }
   co_return std::move(cut);
 }
 
-Future<> CutAttempt::commit(wire::StoredCutT cut) {
+Future<> CutAttempt::commit(SavedCut cut) {
   if (get_remaining_time() <= 0s) {
     co_return make_error(ErrorCode::kTimeout, "the deadline has passed");
   }
@@ -515,34 +568,8 @@ Future<> CutAttempt::commit(wire::StoredCutT cut) {
   begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
-  RecordWriter::Mutation complete_cut = [cut = std::move(cut), stopped_nodes = nodes_, damaged_nodes = damaged_nodes_,
-                                         saved_nodes = saved_nodes_](ClusterRecord& record) -> Result<> {
-    if (record.preparing_cut != cut.id) {
-      return make_error(ErrorCode::kConflict, "cut {} is no longer being prepared", cut.id);
-    }
-    for (const NodeId node : damaged_nodes) {
-      mark_disk_suspect(record, node);
-    }
-    record.published_roots.clear();
-    // A node that was left out still relies on the writes that it has had recorded.
-    if (std::ranges::any_of(list_participants(record), [&](NodeId node) {
-          return !std::ranges::binary_search(stopped_nodes, node) && has_changed_since_base_cut(record, node);
-        })) {
-      extend_recorded_writes(record, cut.epoch);
-    }
-    for (const auto& member : record.members) {
-      if (has_changed_since_base_cut(record, member->id) && !std::ranges::binary_search(saved_nodes, member->id)) {
-        member->change_epoch = std::max(member->change_epoch, cut.epoch);
-      }
-    }
-    record.preparing_cut = kNoCut;
-    erase_named_files(record, cut);
-    add_cut(record, cut);
-    if (cut.is_freeze) {
-      record.mode = wire::Mode::kFrozen;
-      record.freeze_version = record.version + 1;
-    }
-    return Ok{};
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) {
+    return commit_cut(record, cut);
   };
   co_await context_.broadcaster.commit_and_publish(std::move(complete_cut));
   co_return Ok{};

@@ -3,18 +3,16 @@
 #include <optional>
 
 #include "leader/checkpoint_hold.h"
+#include "leader/cut_commit.h"
 #include "store/store.h"
 #include "wire/admin.fbs.h"
 
 namespace floe {
 
-/// Returns the report of the last completed cut of `record`, which has one.
-wire::CutReplyT describe_last_cut(const ClusterRecord& record);
-
 /// Whether a participant had a task at its last report.
 bool has_tasks(const LeaderContext& context);
 
-/// One attempt to save the space by stop-and-drain. Destroying it abandons the attempt and resumes the cluster.
+/// One attempt to save some groups by stop-and-drain. Destroying it abandons the attempt and resumes the cluster.
 ///
 /// Prepare: the cut is recorded, and jobs are held at a step boundary. Stop: no node starts a transfer or admits a
 /// write; once all have reported that nothing they started is in flight, that instant is the cut. Capture: each node
@@ -25,8 +23,9 @@ bool has_tasks(const LeaderContext& context);
 /// attempt counts as preempted if one is not held and there is time to wait for it.
 class CutAttempt : public AsyncScope {
  public:
-  /// Every phase gives up at `deadline`.
-  CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline);
+  /// Every phase gives up at `deadline`. A freeze that does not save all `groups` leaves the cluster unfrozen.
+  CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline,
+             GroupScope groups = {});
   ~CutAttempt();
 
   Future<wire::CutReplyT> save_cut(wire::CutKind kind, bool is_alarm);
@@ -43,6 +42,9 @@ class CutAttempt : public AsyncScope {
                           make_error(ErrorCode::kConflict, "the cut was abandoned"));
   }
   void abandon() { abandoned_.notify_all(); }
+  /// Abandons the attempt as preempted, unless it has begun its commit.
+  void preempt();
+  const GroupScope& get_groups() const { return groups_; }
   /// Stops the nodes early enough to complete by `deadline`, mid-step if necessary. The attempt may still take longer.
   void shorten_waits(TimePoint deadline);
   /// Lets a freeze that finds writes stopped admit them again for a job that is inside a step.
@@ -68,6 +70,9 @@ class CutAttempt : public AsyncScope {
   std::string describe_progress() const;
 
  private:
+  /// By group.
+  using Roots = std::map<std::string, wire::CutRootT>;
+
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
@@ -88,21 +93,23 @@ class CutAttempt : public AsyncScope {
   Future<std::vector<std::string>> poll_unheld_jobs();
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
-  Future<wire::CutRootT> restart_on_silence(Future<wire::CutRootT> capture);
+  Future<Roots> restart_on_silence(Future<Roots> capture);
   std::vector<NodeId> list_nodes_to_stop() const;
   /// Abandons the attempt as preempted if it has stopped a node that a new attempt would leave out.
   bool restart_without_unneeded_nodes();
   Future<> abandon_on_preemption();
-  Future<wire::StoredCutT> capture_and_flush_image(PageRun range);
-  /// Returns the root, without its manifests.
-  Future<wire::CutRootT> stop_and_capture(PageRun range);
+  Future<SavedCut> capture_and_flush_image(PageRun range);
+  /// Returns the roots, with only their regions.
+  Future<Roots> stop_and_capture(PageRun range);
+  Roots make_roots() const;
   /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
-  Future<wire::StoredCutT> flush(wire::CutRootT root, Duration file_sync_timeout);
-  Future<> commit(wire::StoredCutT cut);
+  Future<SavedCut> flush(Roots roots, Duration file_sync_timeout);
+  Future<> commit(SavedCut cut);
 
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
+  GroupScope groups_;
   TimePoint deadline_;
   TimePoint wait_deadline_;
   Duration total_wait_time_;
@@ -112,10 +119,8 @@ class CutAttempt : public AsyncScope {
   std::shared_ptr<CutId> cut_ = std::make_shared<CutId>(kNoCut);  ///< Shared with the mutation that assigns it.
   std::vector<NodeId> nodes_;
   std::vector<NodeId> omitted_nodes_;
-  /// Those of `nodes_` that send a RecordWriteRequest before their next write. The commit marks them as unchanged.
-  std::vector<NodeId> saved_nodes_;
-  /// Those of `nodes_` that have reported damaged fragments with their flush.
-  std::vector<NodeId> damaged_nodes_;
+  /// The groups of the record that the capture has left out.
+  std::vector<std::string> omitted_groups_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
   std::string_view phase_;

@@ -43,18 +43,15 @@ Future<> wait_for_repairs(AsyncScope& /*scope*/, const LeaderContext& context, T
 }
 
 Future<> check_readable(AsyncScope& scope, const LeaderContext& context, Store& store, CutId id) {
-  const wire::StoredCutT cut = co_await select_cut(context.get_record(), id);
-  const wire::VerifyReplyT verdict = co_await verify_cut_for_power_on(scope, context, store, cut);
+  const wire::VerifyReplyT verdict = co_await verify_cut_for_power_on(scope, context, store, id);
   if (!verdict.is_restorable) {
     co_return Error{ErrorCode::kDataLoss, describe_unreadable_cut(verdict, {})};
   }
   co_return Ok{};
 }
 
-}  // namespace
-
-Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                                   wire::StoredCutT cut) {
+Future<wire::VerifyReplyT> verify_part_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                                    wire::StoredCutT cut) {
   wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut);
   co_await context.monitor.poll(kAnswerTimeout);  // The reports then show the damage that was found.
   co_await with_timeout(context.clock, record_disk_states(scope, context), kAnswerTimeout).as_result();
@@ -73,6 +70,26 @@ Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const Lead
     verdict.problems.insert(verdict.problems.begin(), describe_displaced_disks(nodes));
   }
   co_return std::move(verdict);
+}
+
+}  // namespace
+
+Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                                   CutId cut) {
+  const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), cut);
+  wire::VerifyReplyT total{.is_restorable = true, .redundancy = UINT32_MAX};
+  for (const wire::StoredCutT& part : parts) {
+    const wire::VerifyReplyT verdict = co_await verify_part_for_power_on(scope, context, store, part);
+    total.cut = std::max(total.cut, verdict.cut);
+    total.is_restorable &= verdict.is_restorable;
+    total.redundancy = std::min(total.redundancy, verdict.redundancy);
+    total.page_count += verdict.page_count;
+    total.stripe_count += verdict.stripe_count;
+    total.damaged_fragment_count += verdict.damaged_fragment_count;
+    total.problems.insert(verdict.is_restorable ? total.problems.end() : total.problems.begin(),
+                          verdict.problems.begin(), verdict.problems.end());
+  }
+  co_return std::move(total);
 }
 
 Future<wire::CutReplyT> save_readable_cut(AsyncScope& scope, const LeaderContext& context, Store& store,
@@ -95,7 +112,8 @@ Future<wire::CutReplyT> save_readable_cut(AsyncScope& scope, const LeaderContext
       was_frozen && !request.is_alarm && poll_timeout > 0s) {
     co_await context.monitor.poll(poll_timeout);
   }
-  if (reply.outcome == wire::CutOutcome::kCompleted && may_have_unreadable_stripes(context)) {
+  if ((reply.outcome == wire::CutOutcome::kCompleted || reply.outcome == wire::CutOutcome::kPartial) &&
+      may_have_unreadable_stripes(context)) {
     Future<> check =
         when_any(wait_for_repairs(scope, context, deadline), check_readable(scope, context, store, reply.cut));
     const Duration remaining_time = deadline - get_report_margin(timeout) / 2 - context.clock.now();

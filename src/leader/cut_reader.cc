@@ -103,7 +103,7 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
 
 /// Returns null if the record lacks the root, whose stripes may then be gone and would fail every sweep.
 std::shared_ptr<const wire::BlobT> retain_root(const LeaderContext& context, const wire::StoredCutT& cut) {
-  const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
+  const wire::StoredCutT* current = find_cut_part(context.get_record(), cut.id, cut.group);
   if (current == nullptr || *current->root != *cut.root) {
     return nullptr;
   }
@@ -123,7 +123,7 @@ Future<wire::VerifyReplyT> verify_cut(AsyncScope& scope, const LeaderContext& co
   while (true) {
     const std::shared_ptr<const wire::BlobT> retained_root = retain_root(context, cut);
     wire::VerifyReplyT verdict = co_await verify_root(scope, context, store, cut, depth, absent_nodes, former_holders);
-    const wire::StoredCutT* current = find_cut(context.get_record(), cut.id);
+    const wire::StoredCutT* current = find_cut_part(context.get_record(), cut.id, cut.group);
     if (verdict.problems.empty() || (current != nullptr && *current->root == *cut.root)) {
       co_return std::move(verdict);
     }

@@ -7,6 +7,7 @@
 #include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/drop_policy.h"
+#include "leader/export_leases.h"
 #include "leader/power_supervisor.h"
 #include "power/power_summary.h"
 #include "store/placement.h"
@@ -17,10 +18,6 @@ namespace {
 /// An export waits for every dirty page of its region, however many.
 constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
-constexpr Duration kMaxCheckpointRetryDelay = 30s;
-constexpr Duration kMinOverdueTime = 5s;
-/// How long an automatic rollback must have been barred before the periodic checkpoint is taken early.
-constexpr Duration kEarlyCheckpointDelay = 1s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
 
@@ -53,8 +50,8 @@ bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::
 
 FreezeEvent get_freeze_event(wire::CutOutcome outcome) {
   return outcome == wire::CutOutcome::kCompleted ? FreezeEvent::kCutCompleted
-         : outcome == wire::CutOutcome::kFailed  ? FreezeEvent::kCutFailed
-                                                 : FreezeEvent::kCutOutcomeUnknown;
+         : outcome == wire::CutOutcome::kUnknown ? FreezeEvent::kCutOutcomeUnknown
+                                                 : FreezeEvent::kCutFailed;
 }
 
 std::vector<NodeId> list_full_disks(const LeaderContext& context) {
@@ -103,104 +100,72 @@ CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, 
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
-  const Duration interval = context_.options.checkpoint_interval;
-  // The interval counts from the last cut, which an earlier leader may have saved.
-  TimePoint next_time = context_.clock.now() + interval - from_seconds(summarize_power(context_).unsaved_seconds);
-  while (interval > 0s) {
-    next_time = std::max(next_time, last_completed_start_time_ + interval);
-    if (context_.clock.now() < next_time) {
-      const bool was_needed = needs_early_checkpoint();
-      co_await sleep_for(context_.clock, std::min<Duration>(next_time - context_.clock.now(), kEarlyCheckpointDelay));
-      if (!was_needed || !needs_early_checkpoint()) {
+  while (true) {
+    for (const std::string& group : list_groups(context_.get_record())) {
+      find_or_add_checkpointer(group);
+    }
+    for (auto entry = checkpointers_.begin(); entry != checkpointers_.end();) {
+      const std::string& group = entry->first;
+      if (has_group(context_.get_record(), group) || entry->second.has_request()) {
+        ++entry;
         continue;
       }
+      stops_.set_holding_jobs({group}, false);
+      last_cuts_.erase({group});
+      entry = checkpointers_.erase(entry);
     }
-    if (!due_checkpoint_) {
-      due_checkpoint_ = DueCheckpoint{.time = next_time};
-    }
-    const TimePoint start_time = context_.clock.now();
-    const bool has_plain_write = is_after_base_cut(context_.get_record(), context_.get_record().plain_write_epoch);
-    co_await wait_for_boundaries();
-    if (due_checkpoint_) {
-      // Any cut that completes from now on satisfies it, also one that has already begun.
-      const wire::CutReplyT reply =
-          co_await checkpoint(last_completed_start_time_, context_.clock.now() + context_.options.deadline);
-      if (reply.outcome == wire::CutOutcome::kCompleted) {
-        due_checkpoint_.reset();
-      } else if (due_checkpoint_) {
-        due_checkpoint_->obstacle = "the last attempt failed " + reply.reason;
-      }
-    }
-    if (has_plain_write) {
-      defer_plain_write_checkpoint(start_time);
-    }
-    if (!attempt_) {
-      stops_.set_holding_jobs(false);  // The checkpoint may have ended without an attempt.
-    }
-    next_time = context_.clock.now() + (due_checkpoint_ ? std::min(interval, kMaxCheckpointRetryDelay) : interval);
+    co_await context_.writer.wait_for_change();
+  }
+}
+
+GroupCheckpointer& CutScheduler::find_or_add_checkpointer(const std::string& group) {
+  const auto [entry, is_new] = checkpointers_.try_emplace(group, context_, stops_, *this, group);
+  if (is_new) {
+    entry->second.run().detach();
+  }
+  return entry->second;
+}
+
+// With only the default group, its checkpointer waits for the running attempt anyway.
+Future<> CutScheduler::wait_for_other_groups() {
+  if (!context_.get_record().groups.empty()) {
+    co_await checkpoint_mutex_.lock();
   }
   co_return Ok{};
 }
 
-bool CutScheduler::needs_early_checkpoint() const {
-  const ClusterRecord& record = context_.get_record();
-  const bool has_plain_write = is_after_base_cut(record, record.plain_write_epoch) &&
-                               context_.clock.now() >= plain_write_due_time_ && has_tasks(context_);
-  return !due_checkpoint_ && !is_saving_cut() && !stops_.is_frozen() &&
-         (has_plain_write || needs_cut_for_rollback(record));
-}
-
-// A client that keeps writing bars the rollback again at once, so its delay doubles. These checkpoints take at most a
-// tenth of the time.
-void CutScheduler::defer_plain_write_checkpoint(TimePoint start_time) {
-  const TimePoint now = context_.clock.now();
-  const bool is_repeated = start_time < plain_write_due_time_ + 3 * kEarlyCheckpointDelay;
-  plain_write_delay_ =
-      std::min(std::max(is_repeated ? 2 * plain_write_delay_ : kEarlyCheckpointDelay, 9 * (now - start_time)),
-               context_.options.checkpoint_interval);
-  plain_write_due_time_ = now + plain_write_delay_;
-}
-
-// This is no attempt, so it has no deadline and delays no other operation. Any attempt takes the hold over, and ends
-// it.
-Future<> CutScheduler::wait_for_boundaries() {
-  CheckpointHold& hold = hold_.emplace(context_, stops_);
-  while (due_checkpoint_ && !stops_.is_frozen()) {
-    co_await image_mutex_.lock();  // No job is held anew while an image is written.
-    if (!due_checkpoint_ || is_saving_cut()) {
-      co_await context_.monitor.wait_for_reports();
-      continue;
-    }
-    const bool is_held = co_await hold.advance_hold(kForever);
-    if (is_held) {
-      break;
-    }
-    if (due_checkpoint_ && !hold.get_obstacle().empty()) {
-      due_checkpoint_->obstacle = hold.get_obstacle();
-    }
-  }
+Future<> CutScheduler::wait_for_images() {
+  co_await image_mutex_.lock();
   co_return Ok{};
 }
 
 std::string CutScheduler::describe_overdue_checkpoint() const {
-  const NodeOptions& options = context_.options;
-  const Duration delay = due_checkpoint_ ? context_.clock.now() - due_checkpoint_->time : 0s;
-  if (stops_.get_freeze_state() != FreezeState::kRunning ||
-      delay < std::max(std::min(options.checkpoint_interval, options.deadline), kMinOverdueTime)) {
-    return "";
+  std::string description;
+  for (const GroupCheckpointer& checkpointer : std::views::values(checkpointers_)) {
+    description = description.empty() ? checkpointer.describe_overdue_checkpoint() : description;
   }
-  return fmt::format("the checkpoint is {:.0f} s overdue: {}", to_seconds(delay),
-                     attempt_                            ? attempt_->describe_progress()
-                     : due_checkpoint_->obstacle.empty() ? "the nodes have not answered yet"
-                                                         : due_checkpoint_->obstacle);
+  return description;
+}
+
+Future<wire::CutReplyT> CutScheduler::checkpoint_groups(GroupScope groups, TimePoint deadline) {
+  const ClusterRecord& record = context_.get_record();
+  if (groups.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "a checkpoint saves one group or all, not {}", groups.size());
+  }
+  if (!groups.empty() && !has_group(record, groups.front())) {
+    return make_error(ErrorCode::kNotFound, "{:.100} has no region and no job", describe_groups(groups));
+  }
+  return groups.empty() || record.groups.empty() ? checkpoint(std::move(groups), context_.clock.now(), deadline)
+                                                 : find_or_add_checkpointer(groups.front()).save_cut(deadline);
 }
 
 Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
   const Duration timeout =
       request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context_.options.deadline;
   const TimePoint deadline = context_.clock.now() + timeout;
-  Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze ? freeze(deadline, request.is_alarm)
-                                                                           : checkpoint(context_.clock.now(), deadline);
+  Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze
+                                        ? freeze(deadline, request.is_alarm)
+                                        : checkpoint_groups(request.groups, deadline);
   const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
   if (reply.has_error(ErrorCode::kTimeout) && request.kind == wire::CutKind::kCheckpoint && !is_committing()) {
     co_return wire::CutReplyT{
@@ -232,7 +197,7 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
   co_return std::move(reply);
 }
 
-Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint min_start_time, TimePoint deadline) {
+Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, TimePoint min_start_time, TimePoint deadline) {
   const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
   co_await image_mutex_.lock();  // The jobs keep running until an earlier image is written.
   while (true) {
@@ -240,13 +205,14 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(TimePoint min_start_time, TimeP
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
       co_return co_await report_committed_freeze();
     }
-    if (last_completed_start_time_ > min_start_time) {
-      co_return last_completed_;
+    if (const CompletedCut& last_cut = last_cuts_[groups]; last_cut.start_time > min_start_time) {
+      co_return last_cut.reply;
     }
     if (context_.clock.now() >= deadline) {
       co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = "an earlier cut took all the time"};
     }
-    const Result<wire::CutReplyT> reply = co_await run_attempt(wire::CutKind::kCheckpoint, deadline).as_result();
+    const Result<wire::CutReplyT> reply =
+        co_await run_attempt(wire::CutKind::kCheckpoint, groups, deadline).as_result();
     if (reply) {
       co_return reply;
     }
@@ -275,7 +241,9 @@ Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock,
   const bool was_freezing = is_freezing();
   if (stops_.get_freeze_state() == FreezeState::kRunning) {
     alarm_deadline_ = TimePoint::max();
+    partial_freeze_.begin_freeze();
   }
+  partial_freeze_.add_request(deadline, is_alarm);
   stops_.apply_freeze_event(is_alarm ? FreezeEvent::kAlarmRaised : FreezeEvent::kFreezeRequested);
   if (stops_.get_freeze_state() == FreezeState::kFrozen) {
     co_return co_await report_committed_freeze();
@@ -312,9 +280,9 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
     const auto apply_outcome = [&](wire::CutOutcome outcome) {
       const bool were_writes_admitted = !stops_.is_frozen();
       stops_.apply_freeze_event(get_freeze_event(outcome));
-      if (outcome != wire::CutOutcome::kFailed) {
+      if (outcome == wire::CutOutcome::kCompleted || outcome == wire::CutOutcome::kUnknown) {
         alarm_deadline_ = context_.clock.now();
-      } else if (were_writes_admitted && !attempt_->has_held_jobs()) {
+      } else if (outcome == wire::CutOutcome::kFailed && were_writes_admitted && !attempt_->has_held_jobs()) {
         admit_writes_for_jobs();
       }
       image_attempt_.reset();  // It may be queued behind the freeze, whose cut it then uses.
@@ -327,7 +295,7 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
       reply = co_await report_committed_freeze();
       apply_outcome(reply->outcome);
     } else {
-      Future<wire::CutReplyT> attempt = run_attempt(wire::CutKind::kFreeze, deadline, apply_outcome);
+      Future<wire::CutReplyT> attempt = run_freeze_attempt(deadline, apply_outcome);
       reply = co_await attempt.as_result();
     }
     if (!reply) {
@@ -363,8 +331,9 @@ void CutScheduler::admit_writes_for_jobs() {
 
 // The loss of a writer is reported early, since only the operator can act on it. Writes stay stopped after any report.
 void CutScheduler::answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply) {
-  const bool may_complete = reply.outcome == wire::CutOutcome::kFailed && has_alarm_time() &&
-                            !(stops_.is_frozen() && has_lost_writer(context_));
+  const bool may_complete =
+      (reply.outcome == wire::CutOutcome::kFailed || (reply.outcome == wire::CutOutcome::kPartial && is_freezing())) &&
+      has_alarm_time() && !(stops_.is_frozen() && has_lost_writer(context_));
   for (FreezeWaiter& waiter : waiters) {
     if (waiter.is_alarm && may_complete) {
       freeze_waiters_.push_back(std::move(waiter));
@@ -383,12 +352,45 @@ std::optional<Duration> CutScheduler::update_max_flush_time() {
   return max_flush_time_;
 }
 
-Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint deadline,
+Future<wire::CutReplyT> CutScheduler::run_freeze_attempt(TimePoint deadline,
+                                                         Function<void(wire::CutOutcome)> on_outcome) {
+  const GroupScope groups = partial_freeze_.select_groups(is_alarmed());
+  if (const std::optional<wire::CutReplyT> reply = partial_freeze_.find_earlier_reply(groups)) {
+    on_outcome(reply->outcome);
+    return *reply;
+  }
+  partial_freeze_.begin_attempt();
+  return supervise_future(*this, run_attempt(wire::CutKind::kFreeze, groups, deadline, std::move(on_outcome)), [this] {
+    if (attempt_ && is_freezing() &&
+        is_narrower_scope(partial_freeze_.select_groups(is_alarmed()), attempt_->get_groups())) {
+      attempt_->preempt();
+    }
+    return when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
+  });
+}
+
+void CutScheduler::record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time) {
+  for (const auto& part : context_.get_record().cuts) {
+    if (part->id != reply.cut) {
+      continue;
+    }
+    last_cuts_[{part->group}] = {reply, start_time};
+    if (!part->is_partial) {
+      last_cuts_[{}] = {reply, start_time};
+    }
+    if (const auto checkpointer = checkpointers_.find(part->group); checkpointer != checkpointers_.end()) {
+      checkpointer->second.handle_completed_cut();
+    }
+  }
+}
+
+Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, GroupScope groups, TimePoint deadline,
                                                   Function<void(wire::CutOutcome)> on_outcome) {
   const TimePoint start_time = context_.clock.now();
   const Duration margin = get_report_margin(std::max<Duration>(deadline - start_time, 0s));
   const bool is_freeze = kind == wire::CutKind::kFreeze;
-  attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin);
+  const bool was_alarmed = is_alarmed();
+  attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin, groups);
   const std::weak_ptr<CutAttempt> attempt = attempt_;
   if (is_freeze) {
     attempt_->shorten_waits(joined_deadline_);
@@ -400,6 +402,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed()));
   const Result<wire::CutReplyT> result =
       co_await with_timeout(context_.clock, std::move(pending), deadline - margin / 2 - start_time).as_result();
+  if (!result && is_freeze && !attempt.expired() && !attempt_->has_begun_commit() && is_alarmed() == was_alarmed &&
+      partial_freeze_.handle_failure(groups, is_alarmed())) {
+    attempt_->preempt();
+  }
   if (discard_if_preempted(attempt_, attempt)) {
     co_return make_error(ErrorCode::kConflict, "the cut was preempted");
   }
@@ -407,9 +413,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   wire::CutReplyT reply{.cut = attempt_->get_cut()};
   if (result) {
     reply = *result;
-    last_completed_ = reply;
-    due_checkpoint_.reset();
-    last_completed_start_time_ = start_time;
+    record_completed_cut(reply, start_time);
+    if (is_freeze) {
+      partial_freeze_.handle_success(groups, reply);
+    }
     spdlog::info("cut {} completed in {:.3f} s", reply.cut, to_seconds(context_.clock.now() - start_time));
   } else {
     reply.outcome = attempt_->has_begun_commit() ? wire::CutOutcome::kUnknown : wire::CutOutcome::kFailed;
@@ -430,7 +437,7 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, TimePoint 
   if (reply.outcome == wire::CutOutcome::kFailed) {
     RecordWriter::Mutation fail_cut = [keeps_alarm = is_freeze && is_alarmed()](ClusterRecord& record) -> Result<> {
       record.preparing_cut = kNoCut;
-      record.is_alarmed = keeps_alarm;
+      set_alarmed(record, keeps_alarm);
       return Ok{};
     };
     // A power cut could make the id of an unsealed cut available again, so such an id is not reported.
@@ -516,10 +523,10 @@ Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::Le
     co_await wait_for_nodes(std::move(outcome.missing_nodes));
   }
 
-  const wire::StoredCutT cut = co_await select_cut(context_.get_record(), request.cut);
+  const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
   lease.root = std::make_unique<wire::BlobT>(*cut.root);
-  RecordWriter::Mutation add_lease = [cut_id = cut.id, lease](ClusterRecord& record) -> Result<> {
-    FLOE_RETURN_IF_ERROR(select_cut(record, cut_id));
+  RecordWriter::Mutation add_lease = [cut_id = cut.id, group = cut.group, lease](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut_id, record.groups.empty() ? GroupScope() : GroupScope{group}));
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "leader/cut_attempt.h"
+#include "leader/group_checkpointer.h"
+#include "leader/partial_freeze.h"
 #include "leader/reclaimer.h"
 
 namespace floe {
@@ -24,7 +26,7 @@ class CutScheduler : public AsyncScope {
  public:
   CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer);
 
-  /// Takes periodic checkpoints, and resumes the retries of an alarm. Never completes.
+  /// Runs a GroupCheckpointer for each group, and resumes the retries of an alarm. Never completes.
   Future<> run();
 
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
@@ -46,13 +48,24 @@ class CutScheduler : public AsyncScope {
   /// The cut that is at or past its stop point and has no outcome yet, or kNoCut.
   CutId get_pending_cut() const { return attempt_ && attempt_->has_permit() ? attempt_->get_cut() : kNoCut; }
 
- private:
-  /// A periodic checkpoint that no cut has satisfied since it became due at `time`.
-  struct DueCheckpoint {
-    TimePoint time;
-    std::string obstacle;
-  };
+  // For GroupCheckpointer.
+  /// Saves a cut of all groups or of one, unless such a cut that began after `min_start_time` completes first.
+  Future<wire::CutReplyT> checkpoint(GroupScope groups, TimePoint min_start_time, TimePoint deadline);
+  /// When this leader began the last completed cut of `group`.
+  TimePoint get_last_start_time(const std::string& group) { return last_cuts_[{group}].start_time; }
+  bool has_attempt(const std::string& group) const { return attempt_ && includes_group(attempt_->get_groups(), group); }
+  bool is_saving_group(const std::string& group) const { return has_attempt(group) || is_freezing(); }
+  /// Empty if no attempt runs.
+  std::string describe_attempt() const { return attempt_ ? attempt_->describe_progress() : ""; }
+  // These two complete once the operations that were requested earlier have ended.
+  Future<> wait_for_other_groups();
+  Future<> wait_for_images();
 
+ private:
+  struct CompletedCut {
+    wire::CutReplyT reply;
+    TimePoint start_time;
+  };
   struct FreezeWaiter {
     Promise<wire::CutReplyT> promise;
     bool is_alarm = false;
@@ -68,15 +81,9 @@ class CutScheduler : public AsyncScope {
   Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
   /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
   Future<> wait_for_nodes(std::vector<NodeId> nodes);
-  /// Whether the start or the end of a job, or a plain client's write, bars the automatic rollback of a running job
-  /// until the next cut.
-  bool needs_early_checkpoint() const;
-  /// Spaces the early checkpoints for plain clients, after a periodic checkpoint that began at `start_time`.
-  void defer_plain_write_checkpoint(TimePoint start_time);
-  /// Completes once all jobs are held for `due_checkpoint_`, or it needs no attempt.
-  Future<> wait_for_boundaries();
-  /// Saves a cut, unless one that began after `min_start_time` completes first.
-  Future<wire::CutReplyT> checkpoint(TimePoint min_start_time, TimePoint deadline);
+  GroupCheckpointer& find_or_add_checkpointer(const std::string& group);
+  Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, TimePoint deadline);
+  void record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
   Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
   Future<> resume_inherited_alarm();
@@ -91,8 +98,10 @@ class CutScheduler : public AsyncScope {
   /// Answers the waiters with `reply`, except those of an alarm that a later attempt may still satisfy in time.
   void answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply);
   /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
-  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, TimePoint deadline,
+  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, GroupScope groups, TimePoint deadline,
                                       Function<void(wire::CutOutcome)> on_outcome = nullptr);
+  /// The same for a freeze of the groups that can be saved. It is preempted once fewer can.
+  Future<wire::CutReplyT> run_freeze_attempt(TimePoint deadline, Function<void(wire::CutOutcome)> on_outcome);
   Future<wire::CutReplyT> report_committed_freeze();
   bool is_alarmed() const { return is_alarm_state(stops_.get_freeze_state()); }
   bool is_saving_cut() const { return attempt_ != nullptr || is_freezing(); }
@@ -120,15 +129,10 @@ class CutScheduler : public AsyncScope {
   TimePoint alarm_deadline_ = TimePoint::max();
   std::optional<Duration> max_flush_time_;
 
-  std::optional<DueCheckpoint> due_checkpoint_;
-  /// Until then a plain client's write causes no early checkpoint. It is `plain_write_delay_` after the last one.
-  TimePoint plain_write_due_time_;
-  Duration plain_write_delay_{};
-  /// No local of `wait_for_boundaries`, whose frame can outlive this object and would keep the hold's coroutines
-  /// running.
-  std::optional<CheckpointHold> hold_;
-  wire::CutReplyT last_completed_;
-  TimePoint last_completed_start_time_;
+  PartialFreeze partial_freeze_{context_};
+  /// For all groups, and for each by itself.
+  std::map<GroupScope, CompletedCut> last_cuts_;
+  std::map<std::string, GroupCheckpointer> checkpointers_;
 };
 
 }  // namespace floe

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
+#include "leader/checkpoint_hold.h"
 #include "leader/disk_health.h"
 #include "leader/export_leases.h"
 #include "store/placement.h"
@@ -27,6 +28,35 @@ bool can_readmit(const LeaderContext& context, NodeId node) {
          context.monitor.is_answering(node) && !context.monitor.has_new_disk(node) &&
          report.initial_generation == record.generation && !report.is_reconfigured && !has_halt_permit(report) &&
          depends_on_node(*record.placement, node);
+}
+
+// An alarm rolls groups back only to save others. It waits for as long as it can before it discards what no job
+// recomputes, and does that only if the other groups cannot be saved without the drop.
+void permit_rollbacks(const LeaderContext& context, bool is_prediction, DropPlan& plan) {
+  const ClusterRecord& record = context.get_record();
+  if (record.groups.empty()) {
+    return;
+  }
+  const bool are_writers_lost =
+      is_prediction || list_changed_groups(record, subtract_nodes(plan.nodes, list_lost_nodes(context))).empty();
+  if (!context.monitor.is_alarmed()) {
+    plan.may_roll_back = are_writers_lost;
+    return;
+  }
+  const GroupScope other_groups = list_other_groups(record, list_changed_groups(record, plan.nodes));
+  if (!other_groups.empty()) {
+    plan.may_discard_writes = (is_prediction || context.clock.now() >= context.group_discard_time) &&
+                              subtract_nodes(plan.nodes, list_needed_nodes(context, other_groups)) != plan.nodes;
+    plan.may_roll_back = plan.may_discard_writes || (are_writers_lost && !is_prediction);
+  }
+}
+
+bool can_lose_changes(const ClusterRecord& record, const DropPlan& plan, const std::string& group) {
+  if (plan.requested && includes_group(plan.requested->request.groups, group)) {
+    return true;
+  }
+  return plan.may_roll_back && record.mode == wire::Mode::kRunning &&
+         ((plan.may_discard_writes && record.is_alarmed) || can_roll_back_automatically(record, group));
 }
 
 /// `process_id` is the last known process of `node`, which differs from that in `record` after a restart.
@@ -72,20 +102,22 @@ std::vector<NodeId> DropPlan::list_removed_nodes() const {
   return removed_nodes;
 }
 
-DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes) {
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, bool is_prediction) {
   DropPlan plan{.nodes = std::move(nodes), .damaged_nodes = list_faulty_disks(context)};
   for (const NodeId node : list_participants(context.get_record())) {
     if (contains_node(plan.nodes, node) && can_readmit(context, node)) {
       plan.readmitted_process_ids.emplace(node, context.monitor.get_report(node).process_id);
     }
   }
+  permit_rollbacks(context, is_prediction, plan);
   return plan;
 }
 
 Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
   const std::vector<NodeId> new_nodes = subtract_nodes(plan.nodes, record.dropping_nodes);
   for (const NodeId node : new_nodes) {
-    if (has_changed_since_base_cut(record, node) || has_job_progress(record, node)) {
+    if (!std::ranges::all_of(list_changed_groups(record, {node}),
+                             [&](const std::string& group) { return can_lose_changes(record, plan, group); })) {
       return make_error(ErrorCode::kConflict, "node {} may hold pages or jobs that are newer than the last cut", node);
     }
   }
@@ -109,7 +141,7 @@ bool is_drop_expected(const LeaderContext& context) {
     return !plan.nodes.empty() && check_droppable(context.get_record(), plan);
   };
   const std::vector<NodeId> lost_nodes = list_lost_nodes(context);
-  DropPlan plan = plan_drop(context, list_unavailable_nodes(context));
+  DropPlan plan = plan_drop(context, list_unavailable_nodes(context), true);
   for (const NodeId node : subtract_nodes(plan.nodes, lost_nodes)) {
     plan.readmitted_process_ids.emplace(node, 0);
   }

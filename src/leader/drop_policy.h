@@ -1,6 +1,7 @@
 // Which nodes the leader treats as lost, and whether a generation can go on without them.
 #pragma once
 
+#include "leader/group_rollback.h"
 #include "leader/leader_context.h"
 
 namespace floe {
@@ -23,13 +24,20 @@ struct DropPlan {
   std::vector<NodeId> damaged_nodes;
   /// A thaw waits for the drop, which may therefore begin while the space is frozen.
   bool precedes_thaw = false;
+  /// The groups that `nodes` have changed may be rolled back if their jobs can recompute the loss, or in any case.
+  bool may_roll_back = false;
+  bool may_discard_writes = false;
+  /// An operator's rollback, which the same view change performs, or null.
+  std::shared_ptr<RequestedRollback> requested;
 
   /// The nodes that the drop detaches, and whose fragments are rebuilt.
   std::vector<NodeId> list_removed_nodes() const;
 };
-DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes);
+/// With `is_prediction`, it is the plan for the time by which `nodes` have been awaited for long enough.
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, bool is_prediction = false);
 
-/// Fails with kConflict and the cause if `plan` could lose a write, a job's progress or a stripe.
+/// Fails with kConflict and the cause if `plan` could lose a stripe, or a write or a job's progress that it may
+/// not roll back.
 Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan);
 
 /// Whether some nodes are unavailable, and a drop can remove them all if those that are not yet lost return with their

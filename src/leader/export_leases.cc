@@ -1,5 +1,7 @@
 #include "leader/export_leases.h"
 
+#include "control/cut_format.h"
+
 namespace floe {
 namespace {
 
@@ -61,6 +63,21 @@ Future<> expire_orphaned_leases(AsyncScope& /*scope*/, const LeaderContext& cont
       reclaimer.request_sweep();
     }
   }
+}
+
+Future<wire::StoredCutT> select_exported_part(const AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
+                                              wire::LeaseExportRequestT request) {
+  const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), request.cut);
+  size_t index = 0;
+  for (; index + 1 < parts.size(); ++index) {
+    const wire::CutRootT root = co_await read_cut_root(store, *parts[index].root);
+    if (find_region(root.regions, request.region) != nullptr) {
+      break;
+    }
+  }
+  // A compaction may have replaced the root meanwhile.
+  const wire::StoredCutT* part = find_cut_part(context.get_record(), parts[index].id, parts[index].group);
+  co_return part != nullptr ? *part : parts[index];
 }
 
 }  // namespace floe

@@ -17,4 +17,8 @@ Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wi
 /// Ends each orphaned lease after an hour, or as soon as the disks are short of space. Never completes.
 Future<> expire_orphaned_leases(AsyncScope& scope, const LeaderContext& context, Reclaimer& reclaimer);
 
+/// Returns the part of `request.cut`, or of the last cuts, that holds the region. If there is none, it returns another.
+Future<wire::StoredCutT> select_exported_part(const AsyncScope& scope, const LeaderContext& context, Store& store,
+                                              wire::LeaseExportRequestT request);
+
 }  // namespace floe

@@ -8,6 +8,7 @@
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/disk_health.h"
+#include "leader/group_rollback.h"
 #include "leader/restore_check.h"
 #include "leader/unsynced_files.h"
 #include "store/placement.h"
@@ -19,36 +20,39 @@ Result<> add_write(ClusterRecord& record, NodeId node, wire::RecordWriteRequestT
   if (!contains_node(list_participants(record), node) || contains_node(record.dropping_nodes, node)) {
     return make_error(ErrorCode::kUnavailable, "node {} has been dropped", node);
   }
+  const std::string& group = request.group;
+  FLOE_RETURN_IF_ERROR(validate_group(group));
+  FLOE_RETURN_IF_ERROR(check_not_rolled_back(record, group, request.rollback_version));
+  const MutableGroupState state = find_or_add_group(record, group);
   // A node that the last cut left out may not know its epoch yet.
-  if (const wire::StoredCutT* cut = find_cut(record, record.base_cut)) {
+  if (const wire::StoredCutT* cut = find_base_cut(record, group)) {
     request.epoch = std::max(request.epoch, cut->epoch);
   }
   if (request.changes_node) {
-    Epoch& change_epoch = find_member(record, node)->change_epoch;
-    change_epoch = std::max({change_epoch, request.epoch, record.epoch});
+    raise_change_epoch(record, group, node, std::max(request.epoch, record.epoch));
   }
   if (request.job_state) {
-    add_job_state_change(record, {request.job_id, request.program_hash, request.epoch, *request.job_state},
+    add_job_state_change(record, group, {request.job_id, request.program_hash, request.epoch, *request.job_state},
                          request.failure_reason);
   }
   if (request.is_recomputable) {
     return Ok{};
   }
   if (request.job_id == 0) {
-    if (request.epoch > record.plain_write_epoch) {
-      record.plain_write_epoch = request.epoch;
-      record.plain_writer = node;
+    if (request.epoch > state.plain_write_epoch) {
+      state.plain_write_epoch = request.epoch;
+      state.plain_writer = node;
     }
     return Ok{};
   }
   const auto is_covering = [&](const wire::JobWrite& write) {
     return write.job_id() == request.job_id && write.epoch() >= request.epoch;
   };
-  if (std::ranges::none_of(record.job_writes, is_covering)) {
-    std::erase_if(record.job_writes, [&](const wire::JobWrite& write) {
-      return write.job_id() == request.job_id || !is_after_base_cut(record, write.epoch());
+  if (std::ranges::none_of(state.job_writes, is_covering)) {
+    std::erase_if(state.job_writes, [&](const wire::JobWrite& write) {
+      return write.job_id() == request.job_id || !is_after_base_cut(record, group, write.epoch());
     });
-    record.job_writes.emplace_back(request.job_id, request.epoch);
+    state.job_writes.emplace_back(request.job_id, request.epoch);
   }
   return Ok{};
 }
@@ -81,18 +85,18 @@ std::vector<NodeId> list_readers_blocking_detach(const LeaderContext& context) {
 
 }  // namespace
 
-std::string FailurePolicy::describe_irreplaceable_write() const {
+std::string FailurePolicy::describe_irreplaceable_write(const std::string& group) const {
   const ClusterRecord& record = context_.get_record();
-  const auto describe_age = [this](uint64_t job_id) {
-    const auto found = write_time_by_job_.find(job_id);
+  const auto describe_age = [&](uint64_t job_id) {
+    const auto found = write_time_by_job_.find({group, job_id});
     return found == write_time_by_job_.end() ? "since the last cut"
                                              : fmt::format("{:.1f} s ago, after the last cut",
                                                            to_seconds(context_.clock.now() - found->second.second));
   };
-  if (is_after_base_cut(record, record.plain_write_epoch)) {
-    return fmt::format("a plain client of node {} wrote {}", record.plain_writer, describe_age(0));
+  if (const GroupState state = get_group(record, group); is_after_base_cut(record, group, state.plain_write_epoch)) {
+    return fmt::format("a plain client of node {} wrote {}", state.plain_writer, describe_age(0));
   }
-  if (const wire::JobWrite* write = find_irreplaceable_job_write(record)) {
+  if (const wire::JobWrite* write = find_irreplaceable_job_write(record, group)) {
     return fmt::format("a job that the last cut cannot resume wrote {}", describe_age(write->job_id()));
   }
   return "";
@@ -100,10 +104,18 @@ std::string FailurePolicy::describe_irreplaceable_write() const {
 
 Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) const {
   const ClusterRecord& record = context_.get_record();
-  if (std::string write = describe_irreplaceable_write(); !write.empty()) {
-    return Error{ErrorCode::kConflict, std::move(write)};
+  std::vector<std::string> groups = list_changed_groups(record, lost_nodes);  // Their obstacles are named first.
+  std::ranges::copy(list_groups(record), std::back_inserter(groups));
+  for (const std::string& group : groups) {
+    const std::string write = describe_irreplaceable_write(group);
+    if (const Result<> result =
+            write.empty() ? check_jobs_survive_rollback(record, group) : Error{ErrorCode::kConflict, write};
+        !result) {
+      return record.groups.empty()
+                 ? result
+                 : make_error(ErrorCode::kConflict, "in group {}, {}", format_group(group), result.error().message);
+    }
   }
-  FLOE_RETURN_IF_ERROR(check_jobs_survive_rollback(record));
   const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(list_participants(record));
   std::vector<NodeId> lost_disks = silent_nodes;
   std::ranges::copy_if(lost_nodes, std::back_inserter(lost_disks), [&](NodeId node) {
@@ -129,13 +141,26 @@ std::string FailurePolicy::describe_degradation() const {
                                                    describe_nodes(nodes), base_cut_problem_);
   }
   const bool can_return = context_.monitor.select_restarted(nodes).empty();
-  const CutId cut = get_last_cut(context_.get_record());
   return fmt::format(
       "the pages that need {} are unavailable, because {}; there is no automatic rollback because {}; {}{}",
       describe_nodes(nodes), drop.error().message, rollback.error().message,
       can_return ? "bring the nodes back with their memory, or " : "their memory was lost in a restart, so ",
-      cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
-                    : fmt::format("run `floe restore`, which discards every write since cut {}", cut));
+      advise_restore(nodes));
+}
+
+std::string FailurePolicy::advise_restore(const std::vector<NodeId>& lost_nodes) const {
+  const ClusterRecord& record = context_.get_record();
+  std::vector<std::string> groups = list_changed_groups(record, lost_nodes);
+  std::erase_if(groups, [&](const std::string& group) {
+    return record.groups.empty() || can_roll_back_automatically(record, group);
+  });
+  if (!groups.empty()) {
+    return fmt::format("run `floe restore {}`, which discards the writes of {} since the last cut",
+                       format_group_options(groups), describe_groups(groups));
+  }
+  const CutId cut = get_last_cut(record);
+  return cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
+                       : fmt::format("run `floe restore`, which discards every write since cut {}", cut);
 }
 
 FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,
@@ -211,31 +236,39 @@ Future<> FailurePolicy::record_write(NodeId node, wire::RecordWriteRequestT requ
   if (request.is_recomputable) {
     co_return Ok{};
   }
-  if (auto& [epoch, time] = write_time_by_job_[request.job_id]; epoch < request.epoch) {
+  if (auto& [epoch, time] = write_time_by_job_[std::pair(request.group, request.job_id)]; epoch < request.epoch) {
     epoch = request.epoch;
     time = context_.clock.now();
     spdlog::info("{} of node {} writes after cut {}, which forbids an automatic rollback to it",
-                 request.job_id == 0 ? "a plain client" : "a task", node, context_.get_record().base_cut);
+                 request.job_id == 0 ? "a plain client" : "a task", node,
+                 get_group(context_.get_record(), request.group).base_cut);
+  }
+  co_return co_await seal_write(request);
+}
+
+Future<> FailurePolicy::seal_write(wire::RecordWriteRequestT request) {
+  PlainWrites& writes = plain_writes_by_group_[request.group];
+  if (writes.rollback_version != request.rollback_version) {
+    writes = {.rollback_version = request.rollback_version};
   }
   // Should the ensemble be lost, the seals must at least show that the generation has plain writers. Sealing their
   // every write would stall them after each checkpoint.
   // A sole controller may also be the only node that knows of the thaw, without which the freeze would seem to be
   // current.
-  const CutId base_cut = context_.get_record().base_cut;
-  const wire::StoredCutT* cut = find_cut(context_.get_record(), base_cut);
+  const CutId base_cut = get_group(context_.get_record(), request.group).base_cut;
+  const wire::StoredCutT* cut = find_base_cut(context_.get_record(), request.group);
   const bool follows_unreplicated_thaw =
       context_.get_record().controllers.size() == 1 && cut != nullptr && cut->is_freeze;
-  if (request.job_id != 0 || !sealed_plain_write_cut_ ||
-      (follows_unreplicated_thaw && sealed_plain_write_cut_ != base_cut)) {
+  if (request.job_id != 0 || !writes.sealed_cut || (follows_unreplicated_thaw && writes.sealed_cut != base_cut)) {
     co_await context_.broadcaster.publish();
-    sealed_plain_write_cut_ = request.job_id == 0 ? base_cut : sealed_plain_write_cut_;
-  } else if (!is_after_base_cut(context_.get_record(), granted_plain_write_epoch_)) {
+    writes.sealed_cut = request.job_id == 0 ? base_cut : writes.sealed_cut;
+  } else if (!is_after_base_cut(context_.get_record(), request.group, writes.granted_epoch)) {
     // A power-on must learn that a silent node may have unsaved writes. If a write was granted while the base cut was
     // being flushed, the seals of that cut already show it.
     co_await context_.writer.seal_on_controllers();
   }
   if (request.job_id == 0) {
-    granted_plain_write_epoch_ = std::max(granted_plain_write_epoch_, request.epoch);
+    writes.granted_epoch = std::max(writes.granted_epoch, request.epoch);
   }
   co_return Ok{};
 }
@@ -270,15 +303,15 @@ Future<> FailurePolicy::drop_readers(std::vector<NodeId> nodes) {
 
 // A silent node may return with its memory, so a rollback that cannot succeed must not discard that of the others.
 Future<> FailurePolicy::check_base_cut() {
-  const wire::StoredCutT* cut = find_cut(context_.get_record(), context_.get_record().base_cut);
-  if (cut == nullptr || (!base_cut_problem_.empty() && context_.clock.now() < next_check_time_)) {
+  const std::vector<wire::StoredCutT> parts = list_base_cuts(context_.get_record());
+  if (parts.empty() || (!base_cut_problem_.empty() && context_.clock.now() < next_check_time_)) {
     co_return Ok{};
   }
   const size_t silent_count =
       context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())).size();
   const VerifyDepth depth =
       choose_verify_depth(context_.get_record(), silent_count + list_faulty_disks(context_).size());
-  Future<> check = check_restorable(*this, context_, store_, *cut, {}, depth);
+  Future<> check = check_parts_restorable(*this, context_, store_, parts, {}, depth);
   const Result<> result = co_await check.as_result();
   base_cut_problem_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";
   next_check_time_ = context_.clock.now() + context_.options.node_timeout;
@@ -304,7 +337,7 @@ Future<> FailurePolicy::roll_back_if_safe() {
   co_await context_.writer.wait_for_queued_updates();
   if (is_safe()) {
     spdlog::warn("{} failed: rolling back to cut {}", describe_nodes(list_lost_nodes(context_)),
-                 context_.get_record().base_cut);
+                 get_newest_base_cut(context_.get_record()));
     count_probe<"control.automatic_rollback">();
     post(guard([this] { roll_back_(); }));
     co_await sleep_for(context_.clock, kAnswerTimeout);

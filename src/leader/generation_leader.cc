@@ -128,6 +128,9 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
   if (reply.outcome == wire::CutOutcome::kCompleted) {
     co_await std::move(takeover);
   }
+  if (reply.outcome == wire::CutOutcome::kCompleted || reply.outcome == wire::CutOutcome::kPartial) {
+    report_rolled_back_groups(context_.get_record(), request, reply);
+  }
   if (const CutId newest_cut = get_newest_cut(context_.get_record());
       reply.outcome == wire::CutOutcome::kFailed && ticket.repeat_count() > 0 && newest_cut > ticket.newest_cut()) {
     reply.outcome = wire::CutOutcome::kUnknown;
@@ -162,9 +165,7 @@ void GenerationLeader::serve_requests() {
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {
-    Result<wire::StoredCutT> cut = select_cut(context_.get_record(), request.cut);
-    FLOE_RETURN_IF_ERROR(cut);
-    return verify_cut_for_power_on(*this, context_, store_, *std::move(cut));
+    return verify_cut_for_power_on(*this, context_, store_, request.cut);
   });
   messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
@@ -186,16 +187,19 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
   co_await messenger_.get_requests().confirm_ticket(request.ticket);
   reclaimer_.request_sweep();
   RecordWriter::Mutation pin = [request](ClusterRecord& record) -> Result<> {
-    const Result<wire::StoredCutT> cut = select_cut(record, request.cut);
-    FLOE_RETURN_IF_ERROR(cut);
-    if (!request.is_pinned && cut->is_pinned && cut->pin_version > request.ticket.record_version()) {
-      return make_overtaken_error(fmt::format("cut {} was pinned", cut->id));
+    const Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, request.cut);
+    FLOE_RETURN_IF_ERROR(parts);
+    for (const wire::StoredCutT& part : *parts) {
+      if (!request.is_pinned && part.is_pinned && part.pin_version > request.ticket.record_version()) {
+        return make_overtaken_error(fmt::format("cut {} was pinned", part.id));
+      }
+      if (request.is_pinned && !part.is_pinned) {
+        FLOE_RETURN_IF_ERROR(check_pin_fits(record, part));
+      }
+      wire::StoredCutT& stored = *find_cut_part(record, part.id, part.group);
+      stored.is_pinned = request.is_pinned;
+      stored.pin_version = record.version + 1;
     }
-    if (request.is_pinned && !cut->is_pinned) {
-      FLOE_RETURN_IF_ERROR(check_pin_fits(record, *cut));
-    }
-    find_cut(record, cut->id)->is_pinned = request.is_pinned;
-    find_cut(record, cut->id)->pin_version = record.version + 1;
     if (!request.is_pinned) {
       expire_cuts(record);
     }

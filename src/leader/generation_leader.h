@@ -4,6 +4,7 @@
 #include "leader/credit_granter.h"
 #include "leader/disk_excluder.h"
 #include "leader/failure_policy.h"
+#include "leader/group_restore.h"
 #include "leader/job_registry.h"
 #include "leader/link_probe_scheduler.h"
 #include "leader/membership.h"
@@ -36,6 +37,9 @@ class GenerationLeader : public AsyncScope {
   void prepare_heartbeat(wire::HeartbeatT& heartbeat);
   PageCounts forecast_credit() const { return credit_.forecast_credit(); }
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
+  Future<wire::RestoreReplyT> restore_groups(wire::RestoreRequestT request) {
+    return floe::restore_groups(*this, context_, store_, views_, std::move(request));
+  }
   Future<> drop_lost_nodes_while_frozen() { return views_.drop_while_frozen(); }
   Future<> thaw(ThawCause cause, const wire::RequestTicket& ticket);
 

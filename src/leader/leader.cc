@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "leader/disk_health.h"
 #include "leader/drop_policy.h"
+#include "leader/group_rollback.h"
 #include "leader/instance_ids.h"
 #include "leader/job_waits.h"
 #include "leader/restore_check.h"
@@ -98,10 +99,10 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
       power_(context_, make_power_operations()),
       messenger_(router, kAnyGeneration) {
   messenger_.serve<wire::StatusRequestT>([this](NodeId /*sender*/, auto /*request*/) { return get_status(); });
-  messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto /*request*/) -> Future<wire::ListCutsReplyT> {
+  messenger_.serve<wire::ListCutsRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::ListCutsReplyT> {
     return LeaseGranter::answer_as_leader<wire::ListCutsReplyT>(
-        *this, leases_, [this]() -> Future<wire::ListCutsReplyT> {
-          return list_cuts(context_.get_record(), generation_ ? generation_->get_pending_cut() : kNoCut);
+        *this, leases_, [this, request]() -> Future<wire::ListCutsReplyT> {
+          return list_cuts(context_.get_record(), request, generation_ ? generation_->get_pending_cut() : kNoCut);
         });
   });
   messenger_.serve<wire::RevokeRequestT>([this](NodeId /*sender*/, wire::RevokeRequestT request) -> Future<> {
@@ -111,6 +112,9 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
         });
   });
   messenger_.serve<wire::RestoreRequestT>([this](NodeId /*sender*/, auto request) {
+    if (!request.groups.empty()) {
+      return restore_groups(std::move(request));
+    }
     const uint64_t request_id = request.ticket.id();
     return supervise_future(*this, restore_unless_halting(std::move(request)),
                             [this, request_id] { return check_restore_progress(request_id); });
@@ -119,6 +123,15 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
     return supervise_future(*this, handle_thaw(request.ticket),
                             [this, request_id = request.ticket.id()] { return check_restore_progress(request_id); });
   });
+}
+
+Future<wire::RestoreReplyT> Leader::restore_groups(wire::RestoreRequestT request) {
+  if (generation_) {
+    return generation_->restore_groups(std::move(request));
+  }
+  const bool is_starting = replica_.find_own_member() != nullptr && !restore_error_;
+  return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                    "the cluster runs no generation, so only `floe restore` without --group can restore it");
 }
 
 Future<> Leader::check_restore_progress(uint64_t request_id) {
@@ -279,7 +292,7 @@ Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
               (monitor_.is_answering(member.id) && !contains_node(request.absent_nodes, member.id)));
     });
     if (has_new_holder || !monitor_.select_restarted(nodes).empty()) {
-      request.cut = context_.get_record().base_cut;
+      request.cut = get_common_base_cut(context_.get_record());
       co_await restore(std::move(request), 0s);
       break;
     }
@@ -373,7 +386,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
       }
       // If it is not, the restore that this one has superseded must still end.
       const bool is_restoring = context_.get_record().mode == wire::Mode::kRestoring;
-      if (const CutId cut = is_restoring ? context_.get_record().base_cut : kNoCut;
+      if (const CutId cut = is_restoring ? get_common_base_cut(context_.get_record()) : kNoCut;
           reply.has_error(ErrorCode::kNotFound) && request.cut != cut) {
         count_probe<"control.superseded_restore_resumed">();
         request.cut = cut;
@@ -456,13 +469,11 @@ Future<> Leader::lead_generation() {
 }
 
 void Leader::roll_back() {
-  const CutId cut = context_.get_record().base_cut;
+  const CutId cut = get_newest_base_cut(context_.get_record());
   rollback_notice_ = fmt::format("rolled back automatically to {} after the failure of {}",
                                  cut == kNoCut ? "an empty space" : fmt::format("cut {}", cut),
                                  describe_nodes(list_lost_nodes(context_)));
-  const bool is_paused = context_.get_record().is_restore_paused && context_.get_record().restored_cut == cut &&
-                         context_.get_record().job_writes.empty();
-  restore({.cut = cut, .is_paused = is_paused}, 0s).detach();
+  restore({.cut = get_common_base_cut(context_.get_record())}, 0s).detach();
 }
 
 Future<> Leader::handle_thaw(wire::RequestTicket ticket) {

@@ -61,6 +61,7 @@ class Leader : public AsyncScope {
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
                                       Restore::Precondition precondition = Restore::Precondition::kNone);
+  Future<wire::RestoreReplyT> restore_groups(wire::RestoreRequestT request);
   Future<> lead_generation();
   void roll_back();
   Future<> drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicket ticket);

@@ -23,6 +23,10 @@ struct LeaderContext {
   /// The roots that they read. Sweeps keep their stripes while there is room, even if their cuts expire.
   mutable std::vector<std::weak_ptr<const wire::BlobT>> verified_roots;
 
+  /// From then on an alarm drops a silent node that other groups need, with its writes. PartialFreeze sets it.
+  mutable TimePoint group_discard_time =
+      inherited_cut_deadline ? clock.now() + (*inherited_cut_deadline - clock.now()) / 2 : TimePoint::max();
+
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }
 

@@ -25,7 +25,17 @@ std::vector<NodeId> list_unmarked_nodes(const ClusterRecord& record) {
 Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root, const std::set<NodeId>& nodes,
                   bool keeps_roots) {
   if (!keeps_roots && std::ranges::includes(nodes, list_unmarked_nodes(record))) {
-    record.published_roots.clear();
+    // A node that is marked in one group may rely on the old roots for another.
+    for (const std::string& group : list_groups(record)) {
+      const MutableGroupState state = find_or_add_group(record, group);
+      for (const NodeId node : state.published_nodes) {
+        if (!nodes.contains(node) && is_participant(*find_member(record, node))) {
+          raise_change_epoch(record, group, node, record.epoch);
+        }
+      }
+      std::erase_if(state.published_nodes, [&](NodeId node) { return !nodes.contains(node); });
+    }
+    clear_published_roots(record);
   } else if (root && record.published_roots.size() >= kMaxRootCount) {
     return make_error(ErrorCode::kUnavailable, "the record already has {} published roots", kMaxRootCount);
   }
@@ -35,7 +45,12 @@ Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root,
   for (const NodeId node : nodes) {
     if (has_changed_since_base_cut(record, node)) {
       count_probe<"control.manifest_published">();
-      find_member(record, node)->change_epoch = 0;
+    }
+    for (const std::string& group : list_groups(record)) {
+      if (has_changed_group(record, group, node)) {
+        set_change_epoch(record, group, node, 0);
+        add_published_node(record, group, node);
+      }
     }
   }
   return Ok{};

@@ -139,7 +139,7 @@ Future<> MigrationScheduler::verify_retained_cuts(std::vector<NodeId> dropped_no
     const wire::VerifyReplyT verdict =
         co_await verify_cut(*this, context_, store_, *cut, VerifyDepth::kIndexes, dropped_nodes);
     // It may have expired and been swept meanwhile.
-    if (!verdict.is_restorable && find_cut(context_.get_record(), cut->id) != nullptr) {
+    if (!verdict.is_restorable && find_cut_part(context_.get_record(), cut->id, cut->group) != nullptr) {
       co_return make_error(ErrorCode::kDataLoss, "cut {} is not whole without the disks of {}", cut->id,
                            describe_nodes(dropped_nodes));
     }

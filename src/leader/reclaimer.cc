@@ -267,7 +267,7 @@ Future<bool> Reclaimer::apply_expiry(void (*expire)(ClusterRecord&)) {
     co_return false;
   }
   for (const auto& cut : context_.get_record().cuts) {
-    if (find_cut(expired, cut->id) == nullptr) {
+    if (find_cut_part(expired, cut->id, cut->group) == nullptr) {
       spdlog::info("cut {} expires for lack of disk space", cut->id);
     }
   }

@@ -1,5 +1,6 @@
 #include "leader/region_registry.h"
 
+#include "base/hash.h"
 #include "base/units.h"
 #include "coherence/region_map.h"
 #include "control/job_state_changes.h"
@@ -76,6 +77,7 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   }
   FLOE_RETURN_IF_ERROR(check_not_deleted(record, request));
   FLOE_RETURN_IF_ERROR(validate_layout(request));
+  FLOE_RETURN_IF_ERROR(check_group_fits(record, request.group));
   if (record.regions.size() >= kMaxRegionCount) {
     return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
   }
@@ -100,15 +102,19 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   }
   const Result<PageIndex> first_page = find_free_pages(record, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
-  record.regions.push_back(std::make_unique<wire::RegionT>(wire::RegionT{.name = request.name,
-                                                                         .first_page = *first_page,
-                                                                         .size = request.size,
-                                                                         .creation_id = request.request_id,
-                                                                         .is_incomplete = request.must_create,
-                                                                         .element_type = request.element_type,
-                                                                         .shape = request.shape,
-                                                                         .is_column_major = request.is_column_major,
-                                                                         .is_owned_by_job = request.is_owned_by_job}));
+  wire::RegionT region{.name = request.name,
+                       .first_page = *first_page,
+                       .size = request.size,
+                       .creation_id = request.request_id,
+                       .is_incomplete = request.must_create,
+                       .element_type = request.element_type,
+                       .shape = request.shape,
+                       .is_column_major = request.is_column_major,
+                       .is_owned_by_job = request.is_owned_by_job,
+                       .group = request.group};
+  FLOE_RETURN_IF_ERROR(check_region_unclaimed(record, region));
+  find_or_add_group(record, request.group);
+  record.regions.push_back(std::make_unique<wire::RegionT>(std::move(region)));
   if (request.job_id != 0) {
     record.regions.back()->job_ids = {request.job_id};
   }
@@ -123,7 +129,10 @@ wire::RegionT* find_created_region(ClusterRecord& record, const std::string& nam
   return found == record.regions.end() ? nullptr : found->get();
 }
 
-Result<wire::RegionT> select_region(const ClusterRecord& record, const std::string& name) {
+/// `request` has a `name`, a `group` and a `rollback_version`.
+Result<wire::RegionT> select_region(const ClusterRecord& record, const auto& request) {
+  const std::string& name = request.name;
+  FLOE_RETURN_IF_ERROR(check_not_rolled_back(record, request.group, request.rollback_version));
   if (name.empty() || name.size() > kMaxNameSize) {
     return make_error(ErrorCode::kInvalidArgument, "a region name has 1 to {} bytes, not {}", kMaxNameSize,
                       name.size());
@@ -132,11 +141,15 @@ Result<wire::RegionT> select_region(const ClusterRecord& record, const std::stri
   if (region == nullptr) {
     return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", name);
   }
+  if (region->group != request.group) {
+    return make_error(ErrorCode::kInvalidArgument, "region \"{}\" belongs to group {}, and this client to group {}",
+                      name, format_group(region->group), format_group(request.group));
+  }
   return *region;
 }
 
 Result<wire::RegionT> select_region_to_delete(const ClusterRecord& record, const wire::DeleteRegionRequestT& request) {
-  Result<wire::RegionT> region = select_region(record, request.name);
+  Result<wire::RegionT> region = select_region(record, request);
   if (region && request.import_id != 0 && (!region->is_incomplete || region->creation_id != request.import_id)) {
     return make_error(ErrorCode::kNotFound, "region \"{}\" is not the incomplete region of import {}", request.name,
                       request.import_id);
@@ -171,7 +184,7 @@ bool is_job_recorded(const wire::RegionT& region, uint64_t job_id) {
 }
 
 Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wire::OpenRegionRequestT& request) {
-  Result<wire::RegionT> region = select_region(record, request.name);
+  Result<wire::RegionT> region = select_region(record, request);
   FLOE_RETURN_IF_ERROR(region);
   if (!request.must_create) {
     FLOE_RETURN_IF_ERROR(check_complete(*region));
@@ -187,7 +200,7 @@ Result<wire::RegionT> open_existing_region(const ClusterRecord& record, const wi
 }
 
 Future<wire::RegionT> RegionRegistry::open_region(wire::OpenRegionRequestT request) {
-  const Result<wire::RegionT> existing = select_region(context_.get_record(), request.name);
+  const Result<wire::RegionT> existing = select_region(context_.get_record(), request);
   const bool replaces_import =
       request.must_create && existing && existing->is_incomplete && existing->creation_id != request.request_id;
   if (request.size != 0 && (replaces_import || existing.has_error(ErrorCode::kNotFound))) {
@@ -213,8 +226,11 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
     co_return make_error(ErrorCode::kConflict, "the cluster is frozen; `floe thaw` admits writes again");
   }
   if (replaced_import_id != 0) {
-    const wire::DeleteRegionRequestT deletion{
-        .name = request.name, .must_be_unused = true, .import_id = replaced_import_id};
+    const wire::DeleteRegionRequestT deletion{.name = request.name,
+                                              .must_be_unused = true,
+                                              .import_id = replaced_import_id,
+                                              .group = request.group,
+                                              .rollback_version = request.rollback_version};
     const Result<> deleted = co_await delete_region(deletion).as_result();
     if (!deleted.has_error(ErrorCode::kNotFound)) {
       co_await deleted;
@@ -277,8 +293,8 @@ Future<bool> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
   if (region.job_ids.size() >= kJobCountThreshold) {
     run_in_background("removing the ended jobs of a region", remove_ended_jobs(region));
   }
-  co_return !region.job_ids.empty() && std::ranges::none_of(region.job_ids, [this](uint64_t job_id) {
-    return is_job_unfinished(context_.get_record(), job_id);
+  co_return !region.job_ids.empty() && std::ranges::none_of(region.job_ids, [&](uint64_t job_id) {
+    return is_job_unfinished(context_.get_record(), region.group, job_id);
   });
 }
 
@@ -333,6 +349,7 @@ Future<> RegionRegistry::check_unused(wire::RegionT region) {
 // A cut that captures the region as complete has all its pages, since they were written before this request.
 Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
   RecordWriter::Mutation complete = [request](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(check_not_rolled_back(record, request.group, request.rollback_version));
     wire::RegionT* region = find_created_region(record, request.name, request.creation_id);
     if (region == nullptr) {
       return make_error(ErrorCode::kNotFound, "region \"{}\" was deleted during the import", request.name);
@@ -396,6 +413,10 @@ Future<> RegionRegistry::delete_region(wire::DeleteRegionRequestT request) {
       return make_error(ErrorCode::kConflict, "a job opened region \"{}\" during the deletion", request.name);
     }
     std::erase_if(record.regions, [&](const auto& region) { return region->name == request.name; });
+    if (live->is_saved) {
+      find_or_add_group(record, live->group)
+          .deleted_regions.emplace_back(hash_bytes(live->name), live->first_page, live->size);
+    }
     add_applied_request(record, live->creation_id);
     add_applied_request(record, request.ticket.id());
     return Ok{};
@@ -414,10 +435,14 @@ Future<> RegionRegistry::delete_regions_of_ended_jobs() {
   const AsyncMutex::Lock lock = co_await cleanup_mutex_.lock();
   std::vector<wire::DeleteRegionRequestT> requests;
   for (const auto& region : context_.get_record().regions) {
-    if (region->is_owned_by_job && std::ranges::none_of(region->job_ids, [this](uint64_t job_id) {
-          return is_job_unfinished(context_.get_record(), job_id);
+    if (region->is_owned_by_job && std::ranges::none_of(region->job_ids, [&](uint64_t job_id) {
+          return is_job_unfinished(context_.get_record(), region->group, job_id);
         })) {
-      requests.push_back({.name = region->name, .must_be_unused = true, .known_creation_id = region->creation_id});
+      requests.push_back({.name = region->name,
+                          .must_be_unused = true,
+                          .known_creation_id = region->creation_id,
+                          .group = region->group,
+                          .rollback_version = get_group(context_.get_record(), region->group).rollback_version});
     }
   }
   for (const wire::DeleteRegionRequestT& request : requests) {

@@ -8,6 +8,7 @@
 #include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
+#include "leader/group_rollback.h"
 #include "leader/link_probe_scheduler.h"
 #include "leader/power_supervisor.h"
 #include "leader/restore_check.h"
@@ -28,15 +29,26 @@ void record_restore_request(ClusterRecord& record, const wire::RestoreRequestT& 
   add_applied_request(record, request.ticket.id());
   record.thaw_version = record.version + 1;
   record.restore_request_id = request.ticket.id();
-  record.restored_cut = record.base_cut;
+  record.restored_cut = get_newest_base_cut(record);
   record.is_restore_paused = request.is_paused;
   record.restore_absent_nodes = request.absent_nodes;
+}
+
+void begin_group_restore(ClusterRecord& record, const std::string& group, const wire::RestoreRequestT& request,
+                         bool is_power_on) {
+  const MutableGroupState state = find_or_add_group(record, group);
+  const CutId cut = request.cut == kNoCut                                  ? state.get_last_cut()
+                    : find_cut_part(record, request.cut, group) != nullptr ? request.cut
+                                                                           : kNoCut;
+  const bool is_automatic = !is_power_on && request.ticket.id() == 0 && cut == state.base_cut;
+  set_restored_cut(record, group, cut, is_automatic, request);
+  state.is_rolling_back = false;
 }
 
 }  // namespace
 
 wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record) {
-  return {.cut = record.base_cut,
+  return {.cut = get_common_base_cut(record),
           .absent_nodes = record.restore_absent_nodes,
           .is_paused = record.is_restore_paused,
           .ticket = wire::OpenRequest{.id = record.restore_request_id}.make_ticket()};
@@ -76,23 +88,26 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
   // Such a node lacks the record, and refuses the requests of the new generation if it answers again.
   const bool is_any_unreachable =
       !context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
-  const wire::RestoreReplyT reply{.cut = context_.get_record().base_cut,
+  const wire::RestoreReplyT reply{.cut = get_newest_base_cut(context_.get_record()),
                                   .generation = context_.get_record().generation};
-
-  wire::CutRootT root;
-  if (const wire::StoredCutT* cut = find_cut(context_.get_record(), reply.cut)) {
-    Result<wire::CutRootT> loaded = co_await load_cut(*cut).as_result();
+  std::map<std::string, wire::CutRootT> roots;
+  uint64_t page_count = 0;
+  for (const wire::StoredCutT& cut : list_base_cuts(context_.get_record())) {
+    Result<wire::CutRootT> loaded = co_await load_cut(cut, page_count).as_result();
     if (!loaded && is_any_unreachable) {
       co_return make_error(ErrorCode::kUnavailable, "{}", loaded.error().message);
     }
     if (!loaded) {
-      co_await fail_for_unreadable_cut(reply.cut, loaded.error());
+      co_await fail_for_unreadable_cut(cut, loaded.error());
     }
-    root = *std::move(loaded);
+    page_count += loaded->page_count;
+    roots[cut.group] = *std::move(loaded);
+  }
+  if (!roots.empty()) {
     co_await check_other_cuts();
     co_await wait_for_ups_servers();
   }
-  co_await commit(std::move(root));
+  co_await commit(std::move(roots));
   co_await publish_record();
 
   progress_ = "measuring the disks and links";
@@ -153,8 +168,8 @@ Result<> Restore::apply_power_on_cut(Precondition precondition) {
     if (request_.ticket.id() != 0 || report.power_on_cut == kNoCut) {
       continue;
     }
-    if (const Result<wire::StoredCutT> cut = select_cut(context_.get_record(), report.power_on_cut)) {
-      request_.cut = cut->id;
+    if (const auto cut = select_parts_to_restore(context_.get_record(), report.power_on_cut)) {
+      request_.cut = report.power_on_cut;
     } else if (precondition == Precondition::kNoMemory) {
       // Not kNotFound, after which the leader restores the last cut.
       return Error{ErrorCode::kInvalidArgument, cut.error().message};
@@ -182,28 +197,26 @@ Future<> Restore::check_cut() {
   if (context_.get_record().mode == wire::Mode::kRestoring) {
     co_return Ok{};  // An earlier attempt has discarded the live space.
   }
-  const wire::StoredCutT cut = co_await select_cut(context_.get_record(), request_.cut);
-  progress_ = fmt::format("checking cut {}", cut.id);
+  const std::vector<wire::StoredCutT> parts = co_await select_parts_to_restore(context_.get_record(), request_.cut);
+  progress_ = fmt::format("checking cut {}", parts.back().id);
   std::vector<NodeId> absent_nodes = request_.absent_nodes;
   std::ranges::copy_if(list_attached_nodes(context_.get_record()), std::back_inserter(absent_nodes),
                        [this](NodeId node) { return !reports_.contains(node); });
-  co_return co_await check_restorable(*this, context_, get_store_(), cut, absent_nodes, VerifyDepth::kIndexes);
+  co_return co_await check_parts_restorable(*this, context_, get_store_(), parts, absent_nodes, VerifyDepth::kIndexes);
 }
 
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
   return context_.writer.update([reports = reports_, request = request_](ClusterRecord& record) -> Result<> {
-    const CutId cut = request.cut;
-    if (cut != kNoCut) {
-      FLOE_RETURN_IF_ERROR(select_cut(record, cut));
+    if (request.cut != kNoCut) {
+      FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
     }
     upgrade_disk_states(record);
     const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
       return reports.contains(member->id) && reports.at(member->id).process_id == member->process_id;
     });
-    if (is_power_on || request.ticket.id() != 0 || (cut != kNoCut && cut != record.base_cut) ||
-        !check_jobs_survive_rollback(record)) {
-      record.job_state_changes.clear();
+    for (const std::string& group : list_groups(record)) {
+      begin_group_restore(record, group, request, is_power_on);
     }
     for (const auto& member : record.members) {
       if (member->state == wire::MemberState::kDetached) {
@@ -211,7 +224,7 @@ Future<> Restore::begin_generation() {
       }
       const auto report = reports.find(member->id);
       member->state = wire::MemberState::kActive;
-      member->change_epoch = 0;
+
       if (report == reports.end()) {
         member->dropped_process_id = std::max(std::exchange(member->process_id, 0), member->dropped_process_id);
       } else {
@@ -226,21 +239,19 @@ Future<> Restore::begin_generation() {
     ++record.generation;
     record.epoch += kEpochGap;
     record.mode = wire::Mode::kRestoring;
-    record.previous_base_cut = get_last_cut(record);
-    record.base_cut = cut == kNoCut ? record.previous_base_cut : cut;
+
     record_restore_request(record, request);
     record.preparing_cut = kNoCut;
-    record.plain_write_epoch = record.directory_epoch = 0;
-    record.job_writes.clear();
+    record.directory_epoch = 0;
     record.is_alarmed = record.is_reassigning = false;
     record.exiting_process_id = 0;
     record.departing_nodes.clear();
     record.dropping_nodes.clear();
     record.regions.clear();
     record.exports.clear();
-    record.published_roots.clear();
+
     record.homes = list_infrastructure_nodes(record);
-    reset_job_locations(record);
+    reset_job_locations(record, {}, record.homes, false);
     if (record.cuts.empty()) {
       wire::PlacementMapT empty_map;
       empty_map.version = record.placement ? record.placement->version : 0;
@@ -263,7 +274,7 @@ std::vector<NodeId> Restore::list_lost_disks() const {
   });
 }
 
-Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
+Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut, uint64_t previous_page_count) {
   // Pages load on demand, so their absence must be ruled out now.
   progress_ = fmt::format("checking cut {}", cut.id);
   const std::vector<NodeId> lost_disks = list_lost_disks();
@@ -279,16 +290,16 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
   std::map<NodeId, wire::LoadManifestsRequestT> requests;
   assign_manifests(root, list_participants(context_.get_record()), requests);
   for (auto& [node, request] : requests) {
-    request.is_paused = request_.is_paused;
+    request.is_paused = get_group(context_.get_record(), cut.group).is_paused();
   }
   co_await context_.supervise(context_.broadcaster.call_each(requests, kForever));
 
   const wire::CheckOwnershipRequestT check;
   const auto summaries = co_await context_.gather_supervised<wire::OwnershipSummaryT>(check);
   const uint64_t page_count = co_await check_single_ownership(summaries);
-  if (page_count != root.page_count) {
-    co_return make_error(ErrorCode::kDataLoss, "{} pages have an owner, but the cut has {}", page_count,
-                         root.page_count);
+  if (page_count != previous_page_count + root.page_count) {
+    co_return make_error(ErrorCode::kDataLoss, "{} pages have an owner, but the cut has {}",
+                         page_count - previous_page_count, root.page_count);
   }
   co_return std::move(root);
 }
@@ -297,7 +308,7 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut) {
 Future<> Restore::check_other_cuts() {
   const ClusterRecord record = context_.get_record();
   const std::vector<NodeId> lost_disks = list_lost_disks();
-  if (request_.ticket.id() != 0 || record.base_cut != get_last_cut(record) ||
+  if (request_.ticket.id() != 0 || get_newest_base_cut(record) != get_last_cut(record) ||
       subtract_nodes(lost_disks, request_.absent_nodes).empty() ||
       predict_redundancy(*record.placement, lost_disks) >= 0) {
     co_return Ok{};
@@ -307,7 +318,7 @@ Future<> Restore::check_other_cuts() {
     if (!verdict.is_restorable) {
       co_return make_error(ErrorCode::kDataLoss,
                            "the retained cut {} would be lost: {}; mount the disks, or restore cut {}, which is whole",
-                           cut->id, describe_unreadable_cut(verdict, lost_disks), record.base_cut);
+                           cut->id, describe_unreadable_cut(verdict, lost_disks), get_last_cut(record));
     }
   }
   co_return Ok{};
@@ -328,7 +339,7 @@ Future<std::vector<NodeId>> Restore::readmit_former_holders() {
   co_return std::move(nodes);
 }
 
-Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
+Future<> Restore::fail_for_unreadable_cut(wire::StoredCutT cut, Error cause) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   const bool has_node_failed =
       !context_.monitor.select_unreachable(nodes).empty() || !context_.monitor.select_restarted(nodes).empty();
@@ -338,7 +349,7 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
   }
   const std::vector<NodeId> readmitted_nodes = co_await readmit_former_holders();
   if (!readmitted_nodes.empty()) {
-    co_return make_error(ErrorCode::kUnavailable, "cut {} needs the disks of {}, which had been dropped", cut,
+    co_return make_error(ErrorCode::kUnavailable, "cut {} needs the disks of {}, which had been dropped", cut.id,
                          describe_nodes(readmitted_nodes));
   }
   co_return co_await report_unreadable_cut(*this, context_, get_store_(), cut, cause.message, std::vector<NodeId>());
@@ -346,9 +357,11 @@ Future<> Restore::fail_for_unreadable_cut(CutId cut, Error cause) {
 
 Future<> Restore::wait_for_ups_servers() {
   const ClusterRecord& record = context_.get_record();
+  const auto has_running_job = [](const wire::StoredCutT& cut) {
+    return std::ranges::count(cut.jobs, wire::JobState::kRunning, &wire::JobSummaryT::state) > 0;
+  };
   if (!record.is_power_freeze || request_.is_paused || request_.ticket.id() != 0 ||
-      std::ranges::count(find_cut(record, record.base_cut)->jobs, wire::JobState::kRunning,
-                         &wire::JobSummaryT::state) == 0) {
+      std::ranges::none_of(list_base_cuts(record), has_running_job)) {
     co_return Ok{};
   }
   for (const TimePoint deadline = context_.clock.now() + kUpsStartTimeout; context_.clock.now() < deadline;) {
@@ -364,12 +377,12 @@ Future<> Restore::wait_for_ups_servers() {
   co_return Ok{};
 }
 
-Future<> Restore::commit(wire::CutRootT root) {
+Future<> Restore::commit(std::map<std::string, wire::CutRootT> roots) {
   return context_.writer.update([reports = reports_, lost_disks = list_lost_disks(),
                                  node_timeout_seconds = to_seconds(context_.options.node_timeout),
                                  is_outage =
                                      may_outage_continue_ || find_outage(summarize_power(context_), false) != nullptr,
-                                 root = std::move(root)](ClusterRecord& record) mutable -> Result<> {
+                                 roots = std::move(roots)](ClusterRecord& record) mutable -> Result<> {
     for (const auto& member : record.members) {
       if (const auto report = reports.find(member->id); report != reports.end()) {
         if (std::exchange(member->disk_id, report->second.disk_id) != report->second.disk_id) {
@@ -382,13 +395,16 @@ Future<> Restore::commit(wire::CutRootT root) {
     }
     *record.placement =
         plan_placement(*record.placement, make_placement_goal(record, list_holders(record), lost_disks));
-    record.regions = std::move(root.regions);
-    add_unrecorded_jobs(record, root.format_version);
+    for (const std::string& group : list_groups(record)) {
+      replace_regions(record, group, roots[group].regions);
+      find_or_add_group(record, group).previous_base_cut = kNoCut;
+    }
+    add_unrecorded_jobs(record, roots[kDefaultGroup].format_version);
     record.mode = wire::Mode::kRunning;
     if (is_outage) {  // The freeze could interrupt a step, so none begins.
-      record.is_alarmed = record.is_power_freeze = true;
+      set_alarmed(record, true);
+      record.is_power_freeze = true;
     }
-    record.previous_base_cut = kNoCut;
     // Only the loading of a cut proves that every participant has left the previous generation, and so its lease.
     record.node_timeout_seconds = std::max(node_timeout_seconds, record.cuts.empty() ? record.node_timeout_seconds : 0);
     return Ok{};

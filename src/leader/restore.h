@@ -49,16 +49,17 @@ class Restore : public AsyncScope {
   /// The time until no client of a lost node can access the previous generation.
   Duration get_remaining_lease_time(bool is_power_on) const;
   std::vector<NodeId> list_lost_disks() const;
-  Future<wire::CutRootT> load_cut(wire::StoredCutT cut);
+  /// Adds `cut` to the space, which has `previous_page_count` pages of other groups.
+  Future<wire::CutRootT> load_cut(wire::StoredCutT cut, uint64_t previous_page_count);
   /// Fails with kDataLoss if no operator has requested this restore, and a retained cut needs one of the lost disks.
   Future<> check_other_cuts();
   /// Attaches the dropped nodes that answer with a disk whose fragments have not been rebuilt, and returns them.
   Future<std::vector<NodeId>> readmit_former_holders();
   /// Always fails: with kUnavailable if a node has just died, and otherwise with kDataLoss.
-  Future<> fail_for_unreadable_cut(CutId cut, Error cause);
+  Future<> fail_for_unreadable_cut(wire::StoredCutT cut, Error cause);
   /// After an outage's freeze, a UPS server may be booting too, and the outage may not have ended.
   Future<> wait_for_ups_servers();
-  Future<> commit(wire::CutRootT root);
+  Future<> commit(std::map<std::string, wire::CutRootT> roots);
 
   const LeaderContext& context_;
   LeaseGranter& leases_;

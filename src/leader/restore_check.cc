@@ -29,7 +29,7 @@ Future<> wait_for_holders(std::vector<Future<>> calls) {
 
 Result<> check_restore_arguments(const ClusterRecord& record, const wire::RestoreRequestT& request,
                                  const NodeOptions& leader) {
-  FLOE_RETURN_IF_ERROR(select_cut(record, request.cut));
+  FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
   for (const NodeId node : request.absent_nodes) {
     // A formation may wait for a seed that has never been a member.
     if (find_member(record, node) == nullptr && std::ranges::count(leader.seeds, node, &NodeAddress::id) == 0) {
@@ -83,25 +83,36 @@ Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store
     co_return make_error(ErrorCode::kUnavailable, "{} joined during the check of cut {}", describe_nodes(nodes),
                          cut.id);
   }
-  co_await select_cut(context.get_record(), cut.id);  // It may have expired and been swept meanwhile.
-  co_return co_await report_unreadable_cut(scope, context, store, cut.id, describe_unreadable_cut(verdict, lost_disks),
+  const GroupScope groups = context.get_record().groups.empty() ? GroupScope() : GroupScope{cut.group};
+  co_await select_cut_parts(context.get_record(), cut.id, groups);  // It may have expired and been swept meanwhile.
+  co_return co_await report_unreadable_cut(scope, context, store, cut, describe_unreadable_cut(verdict, lost_disks),
                                            lost_disks);
+}
+
+Future<> check_parts_restorable(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                std::vector<wire::StoredCutT> parts, std::vector<NodeId> absent_nodes,
+                                VerifyDepth depth) {
+  for (const wire::StoredCutT& part : parts) {
+    co_await check_restorable(scope, context, store, part, absent_nodes, depth);
+  }
+  co_return Ok{};
 }
 
 Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& /*scope*/, const LeaderContext& context,
                                                    wire::RestoreRequestT request) {
-  const wire::StoredCutT cut = co_await select_cut(context.get_record(), request.cut);
+  co_await select_parts_to_restore(context.get_record(), request.cut);
+  const CutId cut = request.cut == kNoCut ? get_last_cut(context.get_record()) : request.cut;
   std::vector<NodeId> nodes = subtract_nodes(list_participants(context.get_record()), request.absent_nodes);
   std::erase_if(
       nodes, [&](NodeId node) { return !context.monitor.is_answering(node) || context.monitor.has_restarted(node); });
   // Otherwise there is no live space to lose.
   if (!nodes.empty() && context.get_record().mode != wire::Mode::kRestoring) {
     nodes.resize(1);
-    const wire::CheckCutRequestT check{.cut = cut.id, .absent_nodes = request.absent_nodes};
+    const wire::CheckCutRequestT check{.cut = request.cut, .absent_nodes = request.absent_nodes};
     co_await context.broadcaster.supervise(nodes, context.options.node_timeout,
                                            context.broadcaster.gather(nodes, check, kForever));
   }
-  co_return wire::RestoreReplyT{.cut = cut.id};
+  co_return wire::RestoreReplyT{.cut = cut};
 }
 
 Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
@@ -115,9 +126,10 @@ Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderCont
     silent_nodes = subtract_nodes(list_silent_nodes(context), request.absent_nodes);
   }
   co_await check_silent_count(context.get_record(), silent_nodes);
-  const wire::StoredCutT cut = co_await select_cut(context.get_record(), request.cut);
+  const std::vector<wire::StoredCutT> parts = co_await select_parts_to_restore(context.get_record(), request.cut);
   const Result<> result =
-      co_await check_restorable(scope, context, store, cut, request.absent_nodes, VerifyDepth::kChecksums).as_result();
+      co_await check_parts_restorable(scope, context, store, parts, request.absent_nodes, VerifyDepth::kChecksums)
+          .as_result();
   // Checkpoints may replace the last cut faster than it can be read. The restore checks the indexes of the one it uses.
   if (request.cut != kNoCut || !result.has_error(ErrorCode::kNotFound)) {
     co_await result;
@@ -169,14 +181,14 @@ std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std
   return fmt::to_string(fmt::join(causes, "; "));
 }
 
-Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, CutId cut,
+Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                                std::string cause, std::vector<NodeId> absent_nodes) {
   std::string advice = "no older cut is whole";
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the record may be replaced during a co_await.
   const ClusterRecord record = context.get_record();
-  const std::set<CutId> history = list_cut_history(record, cut);
+  const std::set<CutId> history = list_cut_history(record, cut.id, cut.group);
   for (const auto& older : std::views::reverse(record.cuts)) {
-    if (older->id < cut && history.contains(older->id)) {
+    if (older->id < cut.id && older->group == cut.group && history.contains(older->id)) {
       const Result<wire::VerifyReplyT> verdict =
           co_await verify_cut(scope, context, store, *older, VerifyDepth::kChecksums, absent_nodes).as_result();
       if (verdict && verdict->is_restorable) {
@@ -185,7 +197,8 @@ Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, 
       }
     }
   }
-  co_return make_error(ErrorCode::kDataLoss, "cut {} cannot be restored: {}; {}", cut, cause, advice);
+  co_return make_error(ErrorCode::kDataLoss, "cut {}{} cannot be restored: {}; {}", cut.id,
+                       record.groups.empty() ? "" : " of group " + format_group(cut.group), cause, advice);
 }
 
 }  // namespace floe

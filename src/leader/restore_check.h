@@ -18,6 +18,10 @@ Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeI
 Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                           std::vector<NodeId> absent_nodes, VerifyDepth depth);
 
+Future<> check_parts_restorable(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                std::vector<wire::StoredCutT> parts, std::vector<NodeId> absent_nodes,
+                                VerifyDepth depth);
+
 /// Answers a RestoreRequest with `is_dry_run`.
 Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
                                              wire::RestoreRequestT request);
@@ -41,7 +45,7 @@ VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_co
 std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks);
 
 /// Fails with the kDataLoss error for `cut`, which names the newest older cut that is whole without `absent_nodes`.
-Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, CutId cut,
+Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                                std::string cause, std::vector<NodeId> absent_nodes);
 
 }  // namespace floe

@@ -1,5 +1,5 @@
 // Which cuts are retained. The *restart cut* of a job that has crashed or is interrupted is the newest in the history
-// of the last cut that can resume it.
+// of the last cut that can resume it. Each rule applies to each group, and retains only its part of a cut.
 #pragma once
 
 #include <set>
@@ -9,10 +9,17 @@
 namespace floe {
 
 /// Returns `cut` and the retained cuts that it descends from. The others were abandoned by a restore.
-std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut);
+std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut, const std::string& group = kDefaultGroup);
 
-/// Makes `cut` the last cut, and expires those that it replaces.
-void add_cut(ClusterRecord& record, wire::StoredCutT cut);
+/// Makes each of `parts` the last cut of its group, and expires those that it replaces.
+void add_cut(ClusterRecord& record, std::vector<wire::StoredCutT> parts);
+
+/// Whether `group` is a named group without regions and jobs, which its retained cuts may still have.
+bool is_group_empty(const ClusterRecord& record, const std::string& group);
+/// Whether those cuts are empty too, and not pinned.
+bool is_group_unused(const ClusterRecord& record, const std::string& group);
+/// Removes the unused groups other than `kept_groups`, with their cuts.
+void remove_unused_groups(ClusterRecord& record, const std::vector<std::string>& kept_groups);
 /// Bounds the bytes that the cuts take in the record. As far as necessary, it shortens their texts, omits the finished
 /// jobs from their lists, and removes restart cuts, the fewest steps first. Their manifests keep every job.
 void limit_cut_list_size(ClusterRecord& record);

@@ -23,7 +23,7 @@ class RetentionTest : public testing::Test {
     return cut;
   }
   CutId save_cut() {
-    add_cut(record, make_cut());
+    add_cut(record, {make_cut()});
     return record.base_cut;
   }
   void start_job(uint64_t step_index) {

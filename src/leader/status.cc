@@ -6,6 +6,7 @@
 #include "control/disk_state.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
+#include "jobs/append_file_record.h"
 #include "leader/cut_reader.h"
 #include "leader/disk_health.h"
 #include "leader/holder_disks.h"
@@ -34,6 +35,22 @@ int get_cut_redundancy(const ClusterRecord& record, uint32_t volatile_disk_count
                        const std::vector<NodeId>& missing_disks) {
   const int redundancy = predict_redundancy(*record.placement, missing_disks);
   return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(volatile_disk_count));
+}
+
+/// Returns the newest of the groups' last cuts, with the jobs and the files of all of them.
+std::optional<wire::StoredCutT> merge_last_cuts(const ClusterRecord& record) {
+  Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, kNoCut);
+  if (!parts) {
+    return std::nullopt;
+  }
+  wire::StoredCutT merged = std::move(parts->back());
+  parts->pop_back();
+  for (wire::StoredCutT& part : *parts) {
+    std::ranges::move(part.jobs, std::back_inserter(merged.jobs));
+    add_named_files(merged.failed_files, part.failed_files);
+    add_named_files(merged.unsynced_files, part.failed_files);
+  }
+  return merged;
 }
 
 wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::StoredCutT& cut) {
@@ -103,7 +120,12 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
                           .is_dropped = member->state == wire::MemberState::kDetached && is_dropped(*member),
                           .is_disk_needed = is_awaiting_rebuild(record, *member)}));
   }
-  if (const wire::StoredCutT* cut = find_cut(record, status.last_cut)) {
+  for (const std::string& group : list_groups(record)) {
+    status.groups.push_back(std::make_unique<wire::GroupStatusT>(
+        wire::GroupStatusT{.name = group, .last_cut = get_group(record, group).get_last_cut()}));
+  }
+  status.unsaved_groups = list_unsaved_groups(record);
+  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(record)) {
     status.cut_health = std::make_unique<wire::CutHealthT>(describe_cut_health(record, *cut));
     status.unsynced_files = cut->unsynced_files;
   }
@@ -141,7 +163,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     status.dirty_bytes += node->dirty_bytes;
     status.write_stall_seconds += report.stall_seconds;
   }
-  if (const wire::StoredCutT* cut = find_cut(context.get_record(), status.last_cut)) {
+  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(context.get_record())) {
     add_disk_reports(context, *cut, *status.cut_health);
     if (are_files_synced(context, *cut)) {
       status.unsynced_files = cut->failed_files;
@@ -167,7 +189,7 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
   for (const auto& job : reported_jobs) {
     job_by_name.try_emplace(job->name, *job);
   }
-  if (const wire::StoredCutT* cut = find_cut(record, status.last_cut)) {
+  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(record)) {
     for (const auto& job : cut->jobs) {
       const auto [entry, is_added] = job_by_name.try_emplace(job->name, *job);
       if (is_added && job->is_interrupted_by_cut && cut->generation == record.generation) {
@@ -178,11 +200,12 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
   }
   status.jobs.clear();
   for (const auto& location : record.job_locations) {
-    const std::optional<RecordedJobState> change = find_changed_job_state(record, location->job_id);
+    const std::optional<RecordedJobState> change = find_changed_job_state(record, location->group, location->job_id);
     const wire::JobSummaryT unreported_job{.id = location->job_id,
                                            .name = location->name,
                                            .state = change ? change->state : wire::JobState::kRunning,
-                                           .task_count = location->task_count};
+                                           .task_count = location->task_count,
+                                           .group = location->group};
     job_by_name.try_emplace(location->name, unreported_job);
   }
   for (auto& [name, job] : job_by_name) {
@@ -198,20 +221,30 @@ void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
   }
 }
 
-wire::ListCutsReplyT list_cuts(const ClusterRecord& record, CutId pending_cut) {
+wire::ListCutsReplyT list_cuts(const ClusterRecord& record, const wire::ListCutsRequestT& request, CutId pending_cut) {
   wire::ListCutsReplyT reply;
-  reply.last_cut = get_last_cut(record);
+  const wire::RegionT* region = find_region(record.regions, request.region);
+  const CutId region_cut = region != nullptr ? get_group(record, region->group).get_last_cut() : kNoCut;
+  reply.last_cut = region_cut != kNoCut ? region_cut : get_last_cut(record);
   reply.pending_cut = pending_cut;
-  const std::set<CutId> history = list_cut_history(record, reply.last_cut);
-  for (const auto& stored : record.cuts) {
-    wire::CutSummaryT& cut = *reply.cuts.emplace_back(std::make_unique<wire::CutSummaryT>());
-    cut.id = stored->id;
-    cut.kind = stored->is_freeze ? wire::CutKind::kFreeze : wire::CutKind::kCheckpoint;
-    cut.generation = stored->generation;
-    cut.is_pinned = stored->is_pinned;
-    cut.is_abandoned = !history.contains(cut.id);
-    cut.stored_bytes = stored->stored_bytes;
-    cut.jobs = wire::StoredCutT(*stored).jobs;
+  for (const auto& part : record.cuts) {
+    if (reply.cuts.empty() || reply.cuts.back()->id != part->id) {
+      wire::CutSummaryT& cut = *reply.cuts.emplace_back(std::make_unique<wire::CutSummaryT>());
+      cut.id = part->id;
+      cut.kind = part->is_freeze ? wire::CutKind::kFreeze : wire::CutKind::kCheckpoint;
+      cut.generation = part->generation;
+      cut.is_pinned = part->is_pinned;
+      cut.is_partial = part->is_partial;
+      cut.is_abandoned = true;
+    }
+    wire::CutSummaryT& cut = *reply.cuts.back();
+    cut.is_abandoned &=
+        !list_cut_history(record, get_group(record, part->group).get_last_cut(), part->group).contains(cut.id);
+    cut.stored_bytes += part->stored_bytes;
+    cut.groups.push_back(part->group);
+    for (const auto& job : part->jobs) {
+      cut.jobs.push_back(std::make_unique<wire::JobSummaryT>(*job));
+    }
   }
   return reply;
 }

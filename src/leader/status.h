@@ -18,6 +18,6 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
 /// Allows in `reply` for the disks that are silent, or have been emptied or found damaged since its cut was saved.
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply);
 
-wire::ListCutsReplyT list_cuts(const ClusterRecord& record, CutId pending_cut);
+wire::ListCutsReplyT list_cuts(const ClusterRecord& record, const wire::ListCutsRequestT& request, CutId pending_cut);
 
 }  // namespace floe

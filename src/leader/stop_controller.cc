@@ -33,14 +33,21 @@ Future<> StopController::activate() {
 std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
   std::vector<NodeId> deferred_nodes;
   std::ranges::set_union(suspected_nodes_, omitted_nodes_, std::back_inserter(deferred_nodes));
-  const bool holds_all_jobs = freeze_state_ != FreezeState::kRunning;
+  const bool is_freezing = freeze_state_ != FreezeState::kRunning;
+  std::vector<std::string> held_jobs;
+  std::vector<std::string> held_groups;
+  if (const auto all = holds_.find({}); !is_freezing && (all == holds_.end() || !all->second.empty())) {
+    for (const auto& [groups, names] : holds_) {
+      std::ranges::copy(names.empty() ? groups : names, std::back_inserter(names.empty() ? held_groups : held_jobs));
+    }
+  }
   return std::make_unique<wire::DirectiveT>(wire::DirectiveT{
       .term = context_.get_record().term,
       .sequence = sequence_,
       .record_version = context_.broadcaster.get_published_version(),
       .epoch = epoch_,
       .stop_level = static_cast<uint8_t>(get_level()),
-      .must_hold_jobs = is_holding_jobs_ || holds_all_jobs,
+      .must_hold_jobs = !holds_.empty() || is_freezing,
       .must_flush_eagerly = early_flush_ != EarlyFlush::kOff,
       .capture_epoch = capture_epoch_,
       .closed_nodes = closed_nodes_,
@@ -48,11 +55,13 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
       .suspected_nodes = std::move(deferred_nodes),
       .departing_nodes = departing_nodes_,
       .keeps_write_access = keeps_write_access_ && !is_frozen() && early_flush_ != EarlyFlush::kWithWritesStopped,
-      .hold_scope = holds_all_jobs ? std::vector<std::string>() : hold_scope_,
+      .hold_scope = std::move(held_jobs),
       .yielding_nodes = yielding_nodes_,
       .must_pause_reads = are_reads_paused_,
-      .is_freezing = holds_all_jobs,
-      .is_saving_image = is_saving_image_});
+      .is_freezing = is_freezing,
+      .is_saving_image = is_saving_image_,
+      .held_groups = std::move(held_groups),
+      .saved_groups = saved_groups_});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {
@@ -84,12 +93,13 @@ Future<> StopController::commit_unused_epoch(Future<> turn) {
 
 void StopController::end_turn() {
   change(capture_epoch_, Epoch{0});
+  change(saved_groups_, {});
   set_reads_paused(false);
   resume();
 }
 
 Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout,
-                                   bool keeps_write_access, PageRun range, bool is_image) {
+                                   bool keeps_write_access, PageRun range, bool is_image, GroupScope saved_groups) {
   FLOE_CHECK(context_.get_record().epoch > epoch_, "epoch {} has had its stop point", epoch_);
   epoch_ = context_.get_record().epoch;
   capture_epoch_ = epoch_;
@@ -98,6 +108,7 @@ Future<Epoch> StopController::stop(std::vector<NodeId> nodes, StopLevel level, D
   omission_round_ = context_.monitor.get_round();
   cut_epoch_ = level >= StopLevel::kWritesStopped && !keeps_write_access && !is_image ? epoch_ : cut_epoch_;
   is_saving_image_ = is_image;
+  saved_groups_ = std::move(saved_groups);
   level_ = level;
   keeps_write_access_ = keeps_write_access;
   stop_time_ = context_.clock.now();
@@ -128,9 +139,13 @@ void StopController::apply_freeze_event(FreezeEvent event) {
   }
 }
 
-void StopController::set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope) {
-  change(is_holding_jobs_, is_holding_jobs);
-  change(hold_scope_, std::move(scope));
+void StopController::set_holding_jobs(const GroupScope& groups, bool is_holding_jobs, std::vector<std::string> names) {
+  auto holds = holds_;
+  std::erase_if(holds, [&](const auto& hold) { return groups.empty() || hold.first == groups; });
+  if (is_holding_jobs) {
+    holds[groups] = std::move(names);
+  }
+  change(holds_, std::move(holds));
 }
 void StopController::set_early_flush(EarlyFlush early_flush) { change(early_flush_, early_flush); }
 void StopController::set_reads_paused(bool are_reads_paused) { change(are_reads_paused_, are_reads_paused); }

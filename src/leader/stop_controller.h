@@ -38,9 +38,10 @@ class StopController : public AsyncScope {
   /// Nodes keep a capture of this epoch until the Permit is destroyed.
   /// With `keeps_write_access`, pages that are already writable stay so, and only faults wait.
   /// With `is_image`, the stop point becomes no cut, so the writes that nodes have had recorded stay valid.
-  /// Unless `range` is empty, transfers of pages outside it may still be in flight.
+  /// Unless `range` is empty, transfers of pages outside it may still be in flight. So may those of the groups
+  /// outside `saved_groups`.
   Future<Epoch> stop(std::vector<NodeId> nodes, StopLevel level, Duration timeout, bool keeps_write_access = false,
-                     PageRun range = {}, bool is_image = false);
+                     PageRun range = {}, bool is_image = false, GroupScope saved_groups = {});
   /// When the last stop began.
   TimePoint get_stop_time() const { return stop_time_; }
   /// Ends the stop while keeping the Permit.
@@ -62,8 +63,10 @@ class StopController : public AsyncScope {
   // Each of these changes the directive and sends it.
   /// Aborts if `event` cannot occur in the current freeze state.
   void apply_freeze_event(FreezeEvent event);
-  /// A `scope` that is not empty names the only jobs to hold.
-  void set_holding_jobs(bool is_holding_jobs, std::vector<std::string> scope = {});
+  /// Replaces the hold of `groups`. That of all groups also replaces the others. If `names` is not empty, only these
+  /// jobs
+  /// are held.
+  void set_holding_jobs(const GroupScope& groups, bool is_holding_jobs, std::vector<std::string> names = {});
   void set_early_flush(EarlyFlush early_flush);
   /// For the holder of the Permit. The pause ends with its turn.
   void set_reads_paused(bool are_reads_paused);
@@ -98,8 +101,8 @@ class StopController : public AsyncScope {
   std::optional<Epoch> freeze_epoch_;
   StopLevel level_ = StopLevel::kRunning;
   FreezeState freeze_state_;
-  bool is_holding_jobs_ = false;
-  std::vector<std::string> hold_scope_;
+  std::map<GroupScope, std::vector<std::string>> holds_;
+  GroupScope saved_groups_;
   EarlyFlush early_flush_ = EarlyFlush::kOff;
   bool keeps_write_access_ = false;
   bool are_reads_paused_ = false;

@@ -39,7 +39,7 @@ Future<> ViewChanger::run() {
     co_await stop_and_recover().as_result();
   }
   while (true) {
-    if (!select_nodes().empty()) {
+    if (!select_nodes().empty() || (requested_ && needs_attempt())) {
       co_await stop_and_recover().as_result();
     } else if (subtract_nodes(context_.get_record().homes, list_lost_nodes(context_)) != context_.get_record().homes) {
       cuts_.restart_checkpoint();  // It then fails at once, instead of stopping all writers until its deadline.
@@ -58,6 +58,35 @@ Future<> ViewChanger::wait_until_closed() {
   co_return Ok{};
 }
 
+Future<> ViewChanger::open_rollback(std::shared_ptr<RequestedRollback> rollback) {
+  const wire::RequestTicket ticket = rollback->request.ticket;
+  const AsyncMutex::Lock lock = co_await rollback_mutex_.lock();
+  const auto is_opened = [&] { return is_request_recorded(context_.get_record(), ticket.id()); };
+  while (!is_opened() && !rollback->error) {
+    const Result<Duration> confirmation = co_await context_.router.get_requests().confirm_ticket(ticket).as_result();
+    requested_ = rollback;
+    Result<> check = confirmation ? check_requested_rollback(context_.get_record(), *rollback) : confirmation.error();
+    if (check && cuts_.is_freezing()) {
+      check = make_error(ErrorCode::kConflict, "the cluster is freezing");
+    }
+    if (const std::vector<NodeId> nodes = list_lost_nodes(context_); check && !nodes.empty()) {
+      check = check_droppable(context_.get_record(), make_plan(nodes));
+      if (!check) {
+        check = make_error(ErrorCode::kConflict, "{} cannot be dropped, because {}: see `floe status`",
+                           describe_nodes(nodes), check.error().message);
+      }
+    }
+    if (!check) {
+      rollback->error = check.error();
+      break;
+    }
+    co_await when_any(context_.monitor.wait_for_reports(), context_.writer.wait_for_change());
+  }
+  requested_.reset();
+  co_await context_.writer.wait_for_queued_updates();
+  co_return is_opened() ? Result<>(Ok{}) : *rollback->error;
+}
+
 Future<> ViewChanger::drop_while_frozen() {
   const auto had_tasks = [this](NodeId node) { return context_.monitor.get_health(node).last_task_count > 0; };
   const TimePoint deadline = context_.clock.now() + get_max_lease_time(context_.get_record()) + kMaxFrozenDropTime;
@@ -73,6 +102,10 @@ Future<> ViewChanger::drop_while_frozen() {
 DropPlan ViewChanger::make_plan(std::vector<NodeId> nodes) const {
   DropPlan plan = plan_drop(context_, std::move(nodes));
   plan.precedes_thaw = waiting_thaw_count_ > 0;
+  if (requested_ && !requested_->error &&
+      !is_request_recorded(context_.get_record(), requested_->request.ticket.id())) {
+    plan.requested = requested_;
+  }
   return plan;
 }
 
@@ -90,6 +123,11 @@ std::vector<NodeId> ViewChanger::select_nodes() const {
     return {};
   }
   return nodes;
+}
+
+bool ViewChanger::needs_attempt() const {
+  return !select_nodes().empty() || ((context_.get_record().is_reassigning || make_plan({}).requested) &&
+                                     list_unavailable_nodes(context_).empty());
 }
 
 std::vector<NodeId> ViewChanger::list_survivors(const std::vector<NodeId>& nodes) const {
@@ -199,9 +237,20 @@ Future<> ViewChanger::run_drained_attempt(StopController::Permit permit) {
 
 Future<> ViewChanger::stop_and_recover() {
   co_await wait_for_leases(select_nodes());  // This keeps the stop short.
-  const auto is_needed = [this] { return !select_nodes().empty() || context_.get_record().is_reassigning; };
+  const auto is_needed = [this] { return needs_attempt() || context_.get_record().is_reassigning; };
   if (!is_needed()) {
     co_return Ok{};
+  }
+  if (!context_.get_record().is_reassigning) {
+    const DropPlan plan = make_plan(select_nodes());
+    if (const Result<> result = co_await verify_rollback_cuts(plan).as_result(); !result) {
+      if (result.has_error(ErrorCode::kDataLoss) && !plan.requested) {
+        data_loss_ = result.error().message;
+        attempted_nodes_ = plan.nodes;
+        co_await sleep_for(context_.clock, kAnswerTimeout);
+      }
+      co_return result;
+    }
   }
   const StopController::Permit permit =
       co_await bypass_selected_nodes(stops_.acquire(OperationPriority::kFreezePrerequisite));
@@ -217,8 +266,7 @@ Future<> ViewChanger::stop_and_recover() {
 Future<> ViewChanger::repeat_attempts(StopController::Permit permit) {
   const TimePoint start_time = context_.clock.now();
   while (true) {
-    if (const std::vector<NodeId> nodes = select_nodes();
-        !nodes.empty() || (context_.get_record().is_reassigning && list_unavailable_nodes(context_).empty())) {
+    if (const std::vector<NodeId> nodes = select_nodes(); needs_attempt()) {
       const Result<> result = co_await run_attempt(make_plan(nodes)).as_result();
       // A read that needs the disk of a restarted node fails as unavailable, however often it is repeated.
       const bool is_persistent = result.has_error(ErrorCode::kUnavailable) && select_nodes() == nodes &&
@@ -245,6 +293,8 @@ Future<> ViewChanger::repeat_attempts(StopController::Permit permit) {
 Future<> ViewChanger::run_attempt(DropPlan plan) {
   const std::vector<NodeId> removed_nodes = plan.list_removed_nodes();
   co_await verify_readmitted_disks(plan);
+  co_await verify_rollback_cuts(plan);
+  verified_cuts_ = {};
   RecordWriter::Mutation open = [plan](ClusterRecord& record) { return open_view_without(record, plan); };
   co_await context_.writer.update(std::move(open));
   context_.broadcaster.set_bypassed_nodes({});
@@ -267,31 +317,70 @@ Future<> ViewChanger::run_attempt(DropPlan plan) {
 
 // The seal of a node that rebooted during the commit of the base cut names an earlier cut, as that of an old disk does.
 Future<> ViewChanger::verify_readmitted_disks(DropPlan plan) {
-  const wire::StoredCutT* cut = find_cut(context_.get_record(), context_.get_record().base_cut);
-  if (cut == nullptr || std::ranges::all_of(std::views::keys(plan.readmitted_process_ids), [&](NodeId node) {
-        return context_.monitor.get_report(node).initial_base_cut == cut->id;
+  const CutId newest_cut = get_newest_base_cut(context_.get_record());
+  if (newest_cut == kNoCut || std::ranges::all_of(std::views::keys(plan.readmitted_process_ids), [&](NodeId node) {
+        return context_.monitor.get_report(node).initial_base_cut == newest_cut;
       })) {
     co_return Ok{};
   }
   count_probe<"control.readmitted_disks_verified">();
+  for (const wire::StoredCutT& cut : list_base_cuts(context_.get_record())) {
+    const bool is_restorable = co_await verify_without_nodes(cut, plan);
+    if (!is_restorable) {
+      co_return make_error(ErrorCode::kDataLoss, "the disks of the restarted nodes lack fragments of cut {}", cut.id);
+    }
+  }
+  co_return Ok{};
+}
+
+Future<> ViewChanger::verify_rollback_cuts(DropPlan plan) {
+  const std::vector<std::string> changed_groups = list_changed_groups(context_.get_record(), plan.nodes);
+  const std::pair cuts(plan.list_removed_nodes(),
+                       list_rollback_cuts(context_.get_record(), changed_groups, plan.requested.get()));
+  if (cuts == verified_cuts_) {
+    co_return Ok{};
+  }
+  for (const wire::StoredCutT& cut : cuts.second) {
+    const bool is_restorable = co_await verify_without_nodes(cut, plan);
+    if (!is_restorable) {
+      const Error error = make_error(ErrorCode::kDataLoss, "cut {} of group {} is unreadable: run `floe verify`",
+                                     cut.id, format_group(cut.group));
+      if (plan.requested) {
+        plan.requested->error = error;
+      }
+      co_return error;
+    }
+  }
+  verified_cuts_ = cuts;
+  co_return Ok{};
+}
+
+Future<bool> ViewChanger::verify_without_nodes(wire::StoredCutT cut, DropPlan plan) {
   Future<wire::VerifyReplyT> verification =
-      verify_cut(*this, context_, store_, *cut, VerifyDepth::kIndexes, plan.list_removed_nodes());
+      verify_cut(*this, context_, store_, cut, VerifyDepth::kIndexes, plan.list_removed_nodes());
   const std::vector<NodeId> nodes = list_survivors(plan.list_removed_nodes());
   const wire::VerifyReplyT verdict =
       co_await context_.broadcaster.supervise(list_survivors(plan.nodes), 0s, std::move(verification));
-  if (!verdict.is_restorable) {
-    const bool is_conclusive = context_.monitor.select_unreachable(nodes).empty();
-    co_return make_error(is_conclusive ? ErrorCode::kDataLoss : ErrorCode::kTimeout,
-                         "the disks of the restarted nodes lack fragments of cut {}", verdict.cut);
+  if (const std::vector<NodeId> silent_nodes = context_.monitor.select_unreachable(nodes);
+      !verdict.is_restorable && !silent_nodes.empty()) {
+    co_return make_error(ErrorCode::kTimeout, "{} did not answer during the check of cut {}",
+                         describe_nodes(silent_nodes), cut.id);
   }
-  co_return Ok{};
+  co_return verdict.is_restorable;
 }
 
 Future<> ViewChanger::close_view(std::vector<NodeId> removed_nodes, Epoch directory_epoch) {
   const std::vector<NodeId> lost_nodes = context_.get_record().dropping_nodes;
   const std::vector<NodeId> departing_nodes = context_.get_record().departing_nodes;
   RecordWriter::Mutation close = make_closing_mutation(context_, removed_nodes, directory_epoch);
-  if (lost_nodes.empty()) {
+  if (const std::vector<std::string> groups = list_rolling_back_groups(context_.get_record()); !groups.empty()) {
+    co_await bypass_selected_nodes(context_.broadcaster.commit_and_publish(std::move(close)));
+    spdlog::warn("rolled {} back{}, in a stop of {:.3f} s", describe_groups(groups),
+                 lost_nodes.empty() ? "" : " without " + describe_nodes(lost_nodes),
+                 to_seconds(context_.clock.now() - stops_.get_stop_time()));
+    lost_nodes.empty() ? count_probe<"control.group_restored">() : count_probe<"control.group_rolled_back_for_drop">();
+    reclaimer_.request_sweep();
+  } else if (lost_nodes.empty()) {
     spdlog::info("reassigned the pages and directory entries of {} leaving nodes in a stop of {:.3f} s",
                  departing_nodes.size(), to_seconds(context_.clock.now() - stops_.get_stop_time()));
     co_await context_.writer.update(std::move(close));

@@ -18,6 +18,10 @@ namespace floe {
 /// 4. If nodes are lost, the homes adopt each stored page that has no owner, and the lost homes' jobs.
 /// 5. The departing nodes give their pages to the homes, and the ownership is checked.
 ///
+/// A view change may also roll groups back: those that the lost nodes have changed, and those that an operator names.
+/// Before step 1 the nodes then end the clients and the jobs of these groups, in step 2 they delete their pages, and in
+/// step 4 the homes adopt the pages and the jobs of their cuts.
+///
 /// If every node has finished its requests at the stop, the first attempt skips steps 1 to 4. The read copies then
 /// stay, and step 5 moves the directory entries too. After any failure, any leader begins another attempt with the
 /// nodes that are lost by then. The space stays stopped until one commit closes the view change, or until a restore.
@@ -37,6 +41,9 @@ class ViewChanger : public AsyncScope {
   Future<> run();
   /// Completes once no view change is open.
   Future<> wait_until_closed();
+  /// Completes once a view change has opened with `rollback`. A failure changes nothing.
+  Future<> open_rollback(std::shared_ptr<RequestedRollback> rollback);
+
   /// Allows a drop although the space is frozen. Completes once it has ended or failed, or is not possible.
   Future<> drop_while_frozen();
   /// Fails with the reason why `lost_nodes` are not dropped. Otherwise they will be once all other nodes answer.
@@ -55,6 +62,8 @@ class ViewChanger : public AsyncScope {
   DropPlan make_plan(std::vector<NodeId> nodes) const;
   /// Returns the nodes to drop now, which may be none.
   std::vector<NodeId> select_nodes() const;
+  /// Whether nodes are to be dropped now, or every node answers and the view change is open or a rollback is requested.
+  bool needs_attempt() const;
   std::vector<NodeId> list_survivors(const std::vector<NodeId>& nodes) const;
   Future<> wait_for_leases(std::vector<NodeId> nodes);
   /// Completes as `future` does. Until then, no publication or supervised request waits for the nodes to drop.
@@ -71,6 +80,10 @@ class ViewChanger : public AsyncScope {
   Future<> run_attempt(DropPlan plan);
   /// Fails with kDataLoss if a readmitted node has not sealed the base cut, and the disks of `plan` cannot restore it.
   Future<> verify_readmitted_disks(DropPlan plan);
+  /// The same for the cuts to which `plan` rolls groups back. A silent node may return with what they lack.
+  Future<> verify_rollback_cuts(DropPlan plan);
+  /// Returns whether the disks of `plan` can restore `cut`, or fails if a node does not answer.
+  Future<bool> verify_without_nodes(wire::StoredCutT cut, DropPlan plan);
   Future<> close_view(std::vector<NodeId> removed_nodes, Epoch directory_epoch);
 
   const LeaderContext& context_;
@@ -87,6 +100,10 @@ class ViewChanger : public AsyncScope {
   std::string data_loss_;
   /// The calls of `drop_while_frozen` that are running.
   size_t waiting_thaw_count_ = 0;
+  AsyncMutex rollback_mutex_;
+  std::shared_ptr<RequestedRollback> requested_;
+  /// The removed nodes and the cuts of the last successful `verify_rollback_cuts`, until an attempt uses them.
+  std::pair<std::vector<NodeId>, std::vector<wire::StoredCutT>> verified_cuts_;
 };
 
 }  // namespace floe

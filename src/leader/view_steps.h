@@ -10,6 +10,7 @@ namespace floe {
 /// Opens a view change for `departing_nodes`, which were found drained at `ready_version`, in a new epoch.
 Result<> open_planned_view(ClusterRecord& record, const std::vector<NodeId>& departing_nodes, uint64_t ready_version);
 /// Opens a view change without the lost nodes of `plan`, or adds them to the open one, in a new epoch.
+/// It rolls back the groups that they have changed, and those that an operator has requested.
 Result<> open_view_without(ClusterRecord& record, const DropPlan& plan);
 /// Withdraws a view change of which no step has begun.
 Result<> withdraw_view(ClusterRecord& record);
@@ -20,8 +21,8 @@ RecordWriter::Mutation make_closing_mutation(const LeaderContext& context, std::
 // `scope` must not outlive the other arguments.
 
 /// Steps 1 to 4 on `nodes`, in the epoch of the record.
-Future<> rebuild_directory(const AsyncScope& scope, const LeaderContext& context, const StopController& stops,
-                           Store& store, std::vector<NodeId> nodes);
+Future<> rebuild_directory(const AsyncScope& scope, const LeaderContext& context, StopController& stops, Store& store,
+                           std::vector<NodeId> nodes);
 /// Step 5 on `nodes`, whose directory was last reset in `directory_epoch`.
 Future<> hand_over_pages(const AsyncScope& scope, const LeaderContext& context, const StopController& stops,
                          std::vector<NodeId> nodes, Epoch directory_epoch);

@@ -12,7 +12,8 @@ constexpr Duration kQuickRequestTimeout = 30s;
 }  // namespace
 
 AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::ClientDispatcher& clients, Replica& replica,
-                           Bootstrap& bootstrap, LeaderClient& leader)
+                           Bootstrap& bootstrap, LeaderClient& leader,
+                           Function<const std::string*(ClientId)> find_client_group)
     : options_(options),
       clock_(clock),
       handlers_(clients, kAnyGeneration),
@@ -20,7 +21,14 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
       bootstrap_(bootstrap),
       leader_(leader) {
   handlers_.serve<wire::StatusRequestT>([this](ClientId /*client*/, auto /*request*/) { return get_status(); });
-  handlers_.serve<wire::CutRequestT>([this](ClientId client, auto request) { return save_cut(request, client); });
+  handlers_.serve<wire::CutRequestT>(
+      [this, find_client_group = std::move(find_client_group)](ClientId client, auto request) mutable {
+        if (const std::string* group = find_client_group(client);
+            group != nullptr && request.kind == wire::CutKind::kCheckpoint) {
+          request.groups = {*group};
+        }
+        return save_cut(request, client);
+      });
   handlers_.serve<wire::DetachRequestT>(
       [this](ClientId client, auto request) { return detach(std::move(request), client); });
   forward<wire::ThawRequestT>(kForever);

@@ -10,7 +10,7 @@ namespace floe {
 class AdminService : public AsyncScope {
  public:
   AdminService(const NodeOptions& options, Clock& clock, wire::ClientDispatcher& clients, Replica& replica,
-               Bootstrap& bootstrap, LeaderClient& leader);
+               Bootstrap& bootstrap, LeaderClient& leader, Function<const std::string*(ClientId)> find_client_group);
 
   /// These report by the request's deadline, whatever has failed. `client` is absent for the node's own requests.
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request, std::optional<ClientId> client = std::nullopt);

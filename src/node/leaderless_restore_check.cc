@@ -34,15 +34,14 @@ LeaderlessRestoreCheck::LeaderlessRestoreCheck(wire::Router& router, const NodeO
 Future<> LeaderlessRestoreCheck::check_for_leader(NodeId leader, wire::CheckCutRequestT request) {
   const Replies replies = co_await probe_members(request.absent_nodes, leader);
   const ClusterRecord record = co_await fetch_newest_record(replies);
-  const wire::StoredCutT cut = co_await select_cut(record, request.cut);
-  co_return co_await check_cut(record, cut, replies, leader);
+  co_return co_await check_cuts(record, request.cut, replies, leader);
 }
 
 Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::RestoreRequestT request) {
   const Replies replies = co_await probe_members(request.absent_nodes, NodeId::kNone);
   const ClusterRecord record = co_await fetch_newest_record(replies);
   co_await check_restore_arguments(record, request, options_);
-  const wire::StoredCutT cut = co_await select_cut(record, request.cut);
+
   // Otherwise there is no live space to lose.
   if (const std::vector<NodeId> readers = list_cut_readers(record, replies);
       record.mode != wire::Mode::kRestoring && (replica_.is_generation_member() || !readers.empty())) {
@@ -50,11 +49,11 @@ Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::Resto
     std::erase_if(silent_nodes, [&](NodeId node) { return replies.contains(node); });
     co_await check_silent_count(record, silent_nodes);
     Future<> check = replica_.is_generation_member()
-                         ? check_cut(record, cut, replies, NodeId::kNone)
-                         : delegate_check(readers, {.cut = cut.id, .absent_nodes = request.absent_nodes});
+                         ? check_cuts(record, request.cut, replies, NodeId::kNone)
+                         : delegate_check(readers, {.cut = request.cut, .absent_nodes = request.absent_nodes});
     co_await std::move(check);
   }
-  co_return wire::RestoreReplyT{.cut = cut.id};
+  co_return wire::RestoreReplyT{.cut = request.cut == kNoCut ? get_last_cut(record) : request.cut};
 }
 
 Future<> LeaderlessRestoreCheck::delegate_check(std::vector<NodeId> readers, const wire::CheckCutRequestT& request) {
@@ -110,6 +109,14 @@ Future<ClusterRecord> LeaderlessRestoreCheck::fetch_newest_record(Replies replie
   }
   co_await validate_record(*reply->record);
   co_return *reply->record;
+}
+
+Future<> LeaderlessRestoreCheck::check_cuts(ClusterRecord record, CutId cut, Replies replies, NodeId leader) {
+  const std::vector<wire::StoredCutT> parts = co_await select_parts_to_restore(record, cut);
+  for (const wire::StoredCutT& part : parts) {
+    co_await check_cut(record, part, replies, leader);
+  }
+  co_return Ok{};
 }
 
 Future<> LeaderlessRestoreCheck::check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies, NodeId leader) {

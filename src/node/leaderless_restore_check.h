@@ -28,6 +28,7 @@ class LeaderlessRestoreCheck : public AsyncScope {
   Future<ClusterRecord> fetch_newest_record(Replies replies);
   /// Has the first of `readers` check the cut.
   Future<> delegate_check(std::vector<NodeId> readers, const wire::CheckCutRequestT& request);
+  Future<> check_cuts(ClusterRecord record, CutId cut, Replies replies, NodeId leader);
   Future<> check_cut(ClusterRecord record, wire::StoredCutT cut, Replies replies, NodeId leader);
   /// Waits briefly, and then fails if one of `readers` is silent or has restarted.
   Future<> check_readers(std::vector<NodeId> readers, std::vector<NodeId> other_nodes, NodeId leader);

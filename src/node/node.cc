@@ -58,7 +58,10 @@ class Node::Components : public AsyncScope {
             [this](StoredRecord stored) { lead(std::move(stored), true); }),
         election_(router_, replica_, ensembles_, [this](StoredRecord stored) { lead(std::move(stored), false); }),
         leader_client_(router_, replica_),
-        admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_),
+        admin_(options_, environment.clock, clients_, replica_, bootstrap_, leader_client_,
+               [this](ClientId client) {
+                 return generation_ ? generation_->participant.get_groups().find_client_group(client) : nullptr;
+               }),
         restores_(router_, clients_, options_, replica_, bootstrap_, leader_client_,
                   [this] { return generation_ ? &generation_->participant.get_store() : nullptr; }),
         safety_(
@@ -83,7 +86,7 @@ class Node::Components : public AsyncScope {
         std::pair(last_seal.term, last_seal.version)) {
       initial_generation_ = replica_.get_record().generation;
     }
-    initial_base_cut_ = replica_.get_record().base_cut;
+    initial_base_cut_ = get_newest_base_cut(replica_.get_record());
     co_await storage_.open();
     messenger_.serve<wire::HeartbeatT>([this](NodeId leader, const auto& heartbeat) -> Future<wire::NodeReportT> {
       FLOE_RETURN_IF_ERROR(replica_.check_peer_lineage(heartbeat.lineage));
@@ -134,6 +137,11 @@ class Node::Components : public AsyncScope {
       reply_sink(wire::encode_error(replica_.has_detached() ? make_detached_error() : make_not_serving_error()));
       return;
     }
+    if (const Result<> check = generation_ ? generation_->participant.get_groups().check_client(client) : Ok{};
+        !check) {
+      reply_sink(wire::encode_error(check.error()));
+      return;
+    }
     if (const Result<> result = clients_.dispatch(client, request, std::move(reply_sink)); !result) {
       spdlog::debug("refused a request of client {}: {}", client, result.error().message);
     }
@@ -165,7 +173,7 @@ class Node::Components : public AsyncScope {
   struct GenerationComponents {
     explicit GenerationComponents(Components& node)
         : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.replica_,
-                      [&node] { return node.request_checkpoint(); }),
+                      [&node](const std::string& group) { return node.request_checkpoint(group); }),
           files(node.environment_.clock, node.environment_.task_files),
           cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
           maintenance(node.router_, participant, files),
@@ -399,8 +407,8 @@ class Node::Components : public AsyncScope {
     return report;
   }
 
-  Future<> request_checkpoint() {
-    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+  Future<> request_checkpoint(std::string group) {
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint, .groups = {group}};
     co_await with_timeout(environment_.clock, admin_.save_cut(request), kMaxJobStartDelay);
     co_return Ok{};
   }

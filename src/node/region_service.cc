@@ -27,10 +27,7 @@ RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clien
       participant_(participant),
       leader_(leader) {
   handlers_.serve<wire::AttachRequestT>([this](ClientId client, auto request) -> Future<wire::AttachReplyT> {
-    if (!participant_.is_serving()) {
-      return make_error(ErrorCode::kUnavailable, "the cluster is restoring");
-    }
-    participant_.handle_client_attached(client, request.job_id, request.task_index);
+    FLOE_RETURN_IF_ERROR(participant_.attach_client(client, request));
     return wire::AttachReplyT{.generation = participant_.get_generation()};
   });
   handlers_.serve<wire::OpenRegionRequestT>(
@@ -91,6 +88,8 @@ Future<> RegionService::release_export(uint64_t lease_id) {
 Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegionRequestT request) {
   request.request_id = random_() | 1;
   request.job_id = participant_.get_write_recorder().get_job_id(client);
+  request.group = get_client_group(client);
+  request.rollback_version = participant_.get_groups().get_rollback_version(request.group);
   if (request.must_create) {
     import_id_by_client_[client] = request.request_id;
   }
@@ -106,14 +105,22 @@ Future<wire::RegionT> RegionService::open_region(ClientId client, wire::OpenRegi
                                                                    participant_.get_generation(), kForever);
   co_await participant_.get_space().wait_for_deletions();  // The region may have the address of a deleted one.
   if (region.creation_id == request.request_id) {
-    co_await participant_.get_write_recorder().record_region_change(client);
+    co_await participant_.get_write_recorder().record_region_change(client, request.group, request.rollback_version);
   }
   co_return std::move(region);
 }
 
 Future<> RegionService::complete_import(ClientId client, wire::CompleteImportRequestT request) {
+  request.group = get_client_group(client);
+  request.rollback_version = participant_.get_groups().get_rollback_version(request.group);
   co_await leader_.call_once(leader_.open_request(client), request, participant_.get_generation(), kForever);
-  co_return co_await participant_.get_write_recorder().record_region_change(client);
+  co_return co_await participant_.get_write_recorder().record_region_change(client, request.group,
+                                                                            request.rollback_version);
+}
+
+std::string RegionService::get_client_group(ClientId client) const {
+  const std::string* group = participant_.get_groups().find_client_group(client);
+  return group != nullptr ? *group : kDefaultGroup;
 }
 
 wire::FindRegionUsersReplyT RegionService::find_users(uint64_t creation_id) {
@@ -131,12 +138,19 @@ wire::FindRegionUsersReplyT RegionService::find_users(uint64_t creation_id) {
 // A deletion, like a creation, may wait behind a cut. So it is recorded as a write once it has happened, and before it
 // is acknowledged.
 Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequestT request) {
+  const bool is_attached = participant_.get_groups().find_client_group(client) != nullptr;
+  if (!is_attached && !replica_.get_record().groups.empty()) {
+    co_await with_timeout(clock_, replica_.refresh(), kAnswerTimeout)
+        .as_result();  // A command learns the group from the region.
+  }
   const wire::RegionT* known_region = find_region(replica_.get_record().regions, request.name);
+  request.group = is_attached || known_region == nullptr ? get_client_group(client) : known_region->group;
+  request.rollback_version = participant_.get_groups().get_rollback_version(request.group);
   request.known_creation_id = known_region == nullptr ? 0 : known_region->creation_id;
   // An import that has failed does not wait for a thaw, and its deletion can reach no other region.
   const std::optional<ClientId> caller = request.import_id == 0 ? std::optional(client) : std::nullopt;
   co_await leader_.call_once(leader_.open_request(caller), request, participant_.get_generation(), kForever);
-  co_await participant_.get_write_recorder().record_region_change(client);
+  co_await participant_.get_write_recorder().record_region_change(client, request.group, request.rollback_version);
   co_return co_await participant_.get_space().wait_for_deletions();
 }
 

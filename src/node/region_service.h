@@ -27,6 +27,7 @@ class RegionService : public AsyncScope {
 
   Future<wire::RegionT> open_region(ClientId client, wire::OpenRegionRequestT request);
   Future<> complete_import(ClientId client, wire::CompleteImportRequestT request);
+  std::string get_client_group(ClientId client) const;
   wire::FindRegionUsersReplyT find_users(uint64_t creation_id);
   Future<> delete_region(ClientId client, wire::DeleteRegionRequestT request);
   Future<wire::OpenExportReplyT> open_export(ClientId client, wire::OpenExportRequestT request);

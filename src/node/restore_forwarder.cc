@@ -46,6 +46,9 @@ bool RestoreForwarder::has_leader() const { return replica_.get_leader_silence()
 // The leader that gets the request may be about to resign for lack of the very nodes that it names.
 Future<wire::RestoreReplyT> RestoreForwarder::forward_restore(ClientId client, wire::RestoreRequestT request) {
   const std::shared_ptr<wire::OpenRequest> open = leader_.open_request(client);
+  if (!request.groups.empty()) {  // It needs a running generation, so it forms no leader.
+    co_return co_await leader_.call_once<wire::RestoreReplyT>(open, request, kAnyGeneration, kForever);
+  }
   if (!request.are_absent_nodes_off) {
     co_await bootstrap_.check_absent_controllers(request.absent_nodes);
   }

@@ -38,11 +38,12 @@ SafetyService::SafetyService(wire::Router& router, wire::ClientDispatcher& clien
 
 void SafetyService::handle_record_change() {
   const ClusterRecord& record = replica_.get_record();
-  if (record.mode != mode_ || record.base_cut != base_cut_) {
+  if (record.mode != mode_ || get_newest_base_cut(record) != base_cut_) {
     change_version_ = record.version;
-    saved_time_ = record.mode == mode_ && record.base_cut == preparing_cut_ ? preparation_time_ : clock_.now();
+    saved_time_ =
+        record.mode == mode_ && get_newest_base_cut(record) == preparing_cut_ ? preparation_time_ : clock_.now();
     mode_ = record.mode;
-    base_cut_ = record.base_cut;
+    base_cut_ = get_newest_base_cut(record);
   }
   if (record.preparing_cut > preparing_cut_) {
     preparing_cut_ = record.preparing_cut;
@@ -187,6 +188,9 @@ wire::SafetyReplyT SafetyService::assess() const {
   if (replica_.find_own_member() == nullptr && !has_leader) {
     return {.is_safe = true, .reason = "the node holds no memory, and no cluster is running"};
   }
+  const std::vector<std::string> unsaved_groups = list_unsaved_groups(record);
+  const std::string exception =
+      unsaved_groups.empty() ? "" : fmt::format(", except for the last writes of {}", describe_groups(unsaved_groups));
   if (record.mode == wire::Mode::kFrozen) {
     // A thaw or a restore fails on a permit that it finds.
     if (record.base_cut < min_halt_cut_ && !has_halt_permit_) {
@@ -194,10 +198,14 @@ wire::SafetyReplyT SafetyService::assess() const {
     }
     const bool is_sealed = !has_leader || has_halt_permit_ || published_version_ >= change_version_;
     return {.is_safe = is_sealed,
-            .reason = fmt::format("freeze {} is {}", record.base_cut, is_sealed ? "complete" : "being sealed")};
+            .reason =
+                fmt::format("freeze {} is {}{}", record.base_cut, is_sealed ? "complete" : "being sealed", exception)};
   }
   if (record.mode == wire::Mode::kRestoring) {
     return {.reason = "the cluster is starting"};
+  }
+  if (record.is_alarmed && !record.omitted_groups.empty()) {
+    return {.reason = fmt::format("the freeze is partial: it has not saved {}", describe_groups(unsaved_groups))};
   }
   return {.reason = !has_leader         ? "the cluster is not frozen, and has no leader"
                     : record.is_alarmed ? "the freeze has not completed"

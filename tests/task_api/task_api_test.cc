@@ -50,7 +50,7 @@ class TaskApiTest : public testing::Test, public TestJobCluster {
 
   std::vector<NodeId> get_task_hosts() const override { return {kSelf}; }
   std::vector<NodeId> get_default_task_hosts() const override { return {kSelf}; }
-  Future<> checkpoint_new_job() override { return Ok{}; }
+  Future<> checkpoint_new_job(const std::string& /*group*/) override { return Ok{}; }
 
   template <typename Reply, typename Request>
   Reply call_node(const Request& request) {

@@ -44,6 +44,11 @@ ClientServer::ClientServer(EventLoop& loop, FileDescriptor listener, UserfaultMa
       session->end_generation(error);
     }
   }));
+  mapping_.set_disconnect_handler(guard([this](ClientId client, const Error& error) {
+    if (const auto session = sessions_.find(client); session != sessions_.end()) {
+      session->second->end_generation(error);
+    }
+  }));
   mapping_.set_hangup_predicate([this](ClientId client) {
     const auto session = sessions_.find(client);
     return session == sessions_.end() || session->second->is_hung_up();

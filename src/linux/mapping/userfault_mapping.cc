@@ -94,6 +94,12 @@ void UserfaultMapping::disconnect_clients(const Error& error) {
   }
 }
 
+void UserfaultMapping::disconnect_client(ClientId client, const Error& error) {
+  if (disconnect_handler_) {
+    disconnect_handler_(client, error);
+  }
+}
+
 void UserfaultMapping::extend_lease(Duration expiry) {
   const Duration previous_expiry = lease_->get_expiry();
   // The clients of earlier generations watch the same lease.

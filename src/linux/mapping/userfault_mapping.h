@@ -41,6 +41,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   bool has_lease() const override { return lease_->is_valid(); }
   bool has_orphaned_clients() const override { return client_lock_.has_other_holder(); }
   void disconnect_clients(const Error& error) override;
+  void disconnect_client(ClientId client, const Error& error) override;
   bool has_client_hung_up(ClientId client) override { return hangup_predicate_ && hangup_predicate_(client); }
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
@@ -63,6 +64,10 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Result<ipc::Descriptors> share_frames(Generation generation) const;
   /// `handler` runs at the end of every `reset`, and with the error of every `disconnect_clients`.
   void set_reset_handler(Function<void(std::optional<Error>)> handler) { reset_handler_ = std::move(handler); }
+  /// `handler` implements `disconnect_client`.
+  void set_disconnect_handler(Function<void(ClientId, const Error&)> handler) {
+    disconnect_handler_ = std::move(handler);
+  }
   /// `predicate` answers `has_client_hung_up`.
   void set_hangup_predicate(Function<bool(ClientId)> predicate) { hangup_predicate_ = std::move(predicate); }
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
@@ -99,6 +104,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
   Function<void(std::optional<Error>)> reset_handler_;
+  Function<void(ClientId, const Error&)> disconnect_handler_;
   Function<bool(ClientId)> hangup_predicate_;
   WaitBudget wait_budget_;
   absl::btree_map<ClientId, std::shared_ptr<ClientPageTable>> page_tables_;
