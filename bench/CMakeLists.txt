@@ -1,3 +1,5 @@
+add_executable(codec_benchmark codec_benchmark.cc)
+target_link_libraries(codec_benchmark PRIVATE floe_store)
 add_executable(link_benchmark link_benchmark.cc)
 target_link_libraries(link_benchmark PRIVATE floe_linux)
 add_executable(store_benchmark store_benchmark.cc)

@@ -40,6 +40,25 @@ fetch and decode. As built, in stripes of 2 MiB with their tables and padding, o
 In a profile of a freeze of random pages with no limiters, Zstandard had 0.06 of 4.9 CPU seconds a GB. At 3 MB/s the simulated
 flushes of random pages took the same time as before, within 0.01 s.
 
+## Bit packing
+
+With NVMe the codec above was the limit, at 0.4 to 0.6 GB/s a core. Bit packing, which the table rejects, is now tried first, and the other two remain for what they compress better.
+The input is ETOPO5 after 1,000 steps. The machine's load average was 60 to 110, so rates vary by a third between runs.
+
+| Design | Ratio | Packing, GB/s | Unpacking, GB/s |
+|---|---|---|---|
+| Bit planes with AVX-512 and GFNI, a prototype for 8-byte words only | 1.94 (a later state) | 4.1 to 6.6 | |
+| Highway 1.0.3, with `Compress` for the zero words | 1.90 | 1.1 to 1.3 | 2.4 to 3.9 |
+| **Plain loops, which GCC compiles for three instruction sets** | 1.90 | 4.35 | 6.1 |
+
+- GCC copied the 2 KiB table of Highway's `Compress` to the stack at each call. Its shared library also measures the timer when it loads, which added
+  about 8 ms to every `floe` command. It has no bit transposition, and once blocks without a coast were copied whole, no loop needed it.
+- A group's whole bytes are 8 overlapping stores, and its other bits one integer. So no word waits for the bit position of the previous one.
+- Whole stripes, with their checksums, trials and a last copy, reach 2.1 to 3.5 GB/s, against 0.44 in the same conditions. That copy takes a quarter of the time.
+  Keeping the first buffer would save it, but a stripe would then hold its raw size, and the write window counts stored bytes.
+- At first a unit tried only the last trial's choice. On runs of 1 to 20 pages of different kinds the ratio fell from 3.34 to 2.86, since Zstandard stayed
+  chosen for numbers. Every unit now tries packing too, which gives 3.6.
+
 ## The format
 
 | Option | Verdict |

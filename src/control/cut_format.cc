@@ -68,8 +68,8 @@ Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob) {
     co_return make_error(bytes.error().code, "its root is unreadable: {}", bytes.error().message);
   }
   wire::CutRootT root = co_await wire::deserialize<wire::CutRootT>(bytes->span());
-  if (root.format_version == 0 || root.format_version > kGroupCutFormatVersion) {
-    co_return make_version_error("cut", root.format_version, kGroupCutFormatVersion);
+  if (root.format_version == 0 || root.format_version > kCutFormatVersion) {
+    co_return make_version_error("cut", root.format_version, kCutFormatVersion);
   }
   co_await validate_regions(root.regions);
   co_return std::move(root);

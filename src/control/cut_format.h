@@ -10,10 +10,8 @@
 namespace floe {
 
 inline constexpr uint32_t kSealFormatVersion = 1;
-/// The version of new cuts. Version 2 added packed manifests, and version 3 compressed stripes.
-inline constexpr uint32_t kCutFormatVersion = 3;
-/// The version of the cuts of a cluster with named groups, of which an earlier release would restore only one part.
-inline constexpr uint32_t kGroupCutFormatVersion = 4;
+/// The version of new cuts. Version 2 added packed manifests, 3 compressed stripes, and 4 packed units and groups.
+inline constexpr uint32_t kCutFormatVersion = 4;
 
 inline constexpr const char* kSealFileName = "seal";
 

@@ -447,7 +447,7 @@ CutAttempt::Roots CutAttempt::make_roots() const {
   Roots roots;
   for (const std::string& group : is_image_ ? std::vector{kDefaultGroup} : list_groups(record, groups_)) {
     wire::CutRootT& root = roots[group];
-    root.format_version = record.groups.empty() ? kCutFormatVersion : kGroupCutFormatVersion;
+    root.format_version = kCutFormatVersion;
     for (const auto& region : record.regions) {
       if (is_image_ || region->group == group) {
         root.regions.push_back(std::make_unique<wire::RegionT>(*region));

@@ -14,8 +14,11 @@ using Entry = UnitTable::Entry;
 
 constexpr uint32_t kMagic = 0x315a'4c46;  // "FLZ1"
 constexpr size_t kUnitSize = kUnitPageCount * kPageSize;
-/// Both encodings are tried on one unit in this many, and the others get the one that was smaller.
-constexpr size_t kTrialPeriod = 32;
+/// From the fastest. Each must be smaller than those before it by 1/kDensityScale, to repay its time.
+constexpr std::array kEncodings{UnitEncoding::kPacked, UnitEncoding::kZstd, UnitEncoding::kFiltered};
+/// All encodings are tried on one unit in this many. The others try the fastest, and the one that the trial chose.
+constexpr size_t kThoroughTrialPeriod = 32;
+constexpr size_t kFastTrialPeriod = 128;
 /// After each incompressible unit in a row, twice as many are stored raw without an attempt, up to this many.
 constexpr size_t kMaxSkippedUnitCount = 15;
 
@@ -70,11 +73,14 @@ class UnitEncoder {
       gather_pages(unit.data(), entry.nonzero_pages, gathered_.data());
       unit = gathered_.span().first(entry.size);
     }
-    const bool is_trial = attempt_count_++ % kTrialPeriod == 0;
-    try_encoding(preferred_encoding_, unit, entry);
-    if (is_trial || entry.encoding == UnitEncoding::kRaw) {
-      try_encoding(preferred_encoding_ == UnitEncoding::kZstd ? UnitEncoding::kFiltered : UnitEncoding::kZstd, unit,
-                   entry);
+    bool is_trial =
+        attempt_count_++ % (effort_ == CompressionEffort::kThorough ? kThoroughTrialPeriod : kFastTrialPeriod) == 0;
+    for (const UnitEncoding encoding : kEncodings) {
+      if (is_trial || encoding == kEncodings.front() || encoding == preferred_encoding_) {
+        try_encoding(encoding, unit, entry);
+      }
+      // Pages that are no numbers get a trial, unless the last trial has found the same.
+      is_trial = is_trial || (entry.encoding == UnitEncoding::kRaw && preferred_encoding_ != UnitEncoding::kZstd);
     }
     if (entry.encoding == UnitEncoding::kRaw) {
       remaining_skip_count_ = std::exchange(next_skip_count_, std::min(2 * next_skip_count_ + 1, kMaxSkippedUnitCount));
@@ -90,9 +96,14 @@ class UnitEncoder {
  private:
   /// Replaces the encoding of `entry` if `encoding` is smaller by enough to repay the decoding.
   void try_encoding(UnitEncoding encoding, std::span<const std::byte> pages, Entry& entry) {
-    const std::optional<size_t> size = encode_unit(encoding, effort_, pages, candidate_.span());
+    const std::span destination = output_.span().subspan(output_size_, pages.size());
+    const bool is_first = entry.encoding == UnitEncoding::kRaw;
+    const std::optional<size_t> size =
+        encode_unit(encoding, effort_, pages, is_first ? destination : candidate_.span());
     if (size && *size < entry.size - entry.size / kDensityScale) {
-      std::memcpy(output_.data() + output_size_, candidate_.data(), *size);
+      if (!is_first) {
+        std::memcpy(destination.data(), candidate_.data(), *size);
+      }
       entry.size = static_cast<uint16_t>(*size);
       entry.encoding = encoding;
     }
@@ -103,7 +114,7 @@ class UnitEncoder {
   const Buffer gathered_ = Buffer::allocate(kUnitSize);
   const Buffer candidate_ = Buffer::allocate(kUnitSize);
   size_t output_size_ = 0;
-  UnitEncoding preferred_encoding_ = UnitEncoding::kFiltered;
+  UnitEncoding preferred_encoding_ = kEncodings.front();
   size_t attempt_count_ = 0;
   size_t remaining_skip_count_ = 0;
   size_t next_skip_count_ = 0;

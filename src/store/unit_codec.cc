@@ -9,12 +9,13 @@
 #include "base/memory_shortage.h"
 #include "base/pages.h"
 #include "store/word_filter.h"
+#include "store/word_packer.h"
 
 namespace floe::store {
 namespace {
 
 constexpr size_t kMaxUnitSize = kUnitPageCount * kPageSize;
-static_assert(kMaxUnitSize <= kMaxFilterInputSize && sizeof(WordFilter) == 3);
+static_assert(kMaxUnitSize <= kMaxFilterInputSize && kMaxUnitSize <= kMaxPackerInputSize && sizeof(WordFilter) == 3);
 
 constexpr int kFastLevel = -1;
 constexpr int kThoroughLevel = 1;
@@ -107,8 +108,9 @@ bool decode_filtered(std::span<const std::byte> input, std::span<std::byte> page
 
 std::optional<size_t> encode_unit(UnitEncoding encoding, CompressionEffort effort, std::span<const std::byte> pages,
                                   std::span<std::byte> output) {
-  return encoding == UnitEncoding::kFiltered ? encode_filtered(effort, pages, output)
-                                             : compress_bytes(effort, pages, output);
+  return encoding == UnitEncoding::kPacked     ? pack_words(pages, output)
+         : encoding == UnitEncoding::kFiltered ? encode_filtered(effort, pages, output)
+                                               : compress_bytes(effort, pages, output);
 }
 
 bool decode_unit(UnitEncoding encoding, std::span<const std::byte> input, std::span<std::byte> pages) {
@@ -117,7 +119,8 @@ bool decode_unit(UnitEncoding encoding, std::span<const std::byte> input, std::s
     return true;
   }
   return (encoding == UnitEncoding::kZstd && decompress_bytes(input, pages) == pages.size()) ||
-         (encoding == UnitEncoding::kFiltered && decode_filtered(input, pages));
+         (encoding == UnitEncoding::kFiltered && decode_filtered(input, pages)) ||
+         (encoding == UnitEncoding::kPacked && unpack_words(input, pages));
 }
 
 }  // namespace floe::store

@@ -15,6 +15,7 @@ enum class UnitEncoding : uint8_t {
   kRaw,
   kZstd,      ///< One Zstandard frame.
   kFiltered,  ///< A WordFilter, one Zstandard frame of its signal, and its noise.
+  kPacked,    ///< See `pack_words`.
 };
 
 /// It does not affect the format.

@@ -5,32 +5,18 @@
 #include <bit>
 #include <cstring>
 
+#include "store/zero_words.h"
+
 namespace floe::store {
 namespace {
-
-static_assert(std::endian::native == std::endian::little);
 
 constexpr size_t kMaxOrder = 3;
 /// A prime, so that the samples do not fall on one column of a table.
 constexpr size_t kSampleCount = 61;
-/// One 64-bit mask of the bitmap covers this many words.
-constexpr size_t kMaskWordCount = 64;
 
 /// The nonzero words of an input, after kMaxOrder zeros.
 template <typename Word>
 using WordArray = std::array<Word, kMaxOrder + kMaxFilterInputSize / sizeof(Word)>;
-
-template <typename Word>
-Word load_word(const std::byte* bytes, size_t index = 0) {
-  Word word = 0;
-  std::memcpy(&word, bytes + index * sizeof(Word), sizeof(Word));
-  return word;
-}
-
-template <typename Word>
-void store_word(std::byte* bytes, size_t index, Word word) {
-  std::memcpy(bytes + index * sizeof(Word), &word, sizeof(Word));
-}
 
 /// Returns the residual of `words[kMaxOrder]`.
 template <typename Word>
@@ -81,46 +67,11 @@ Estimate estimate_filter(std::span<const std::byte> pages) {
   return {{sizeof(Word), order, noise_size}, bit_counts[order]};
 }
 
-template <typename Word>
-size_t remove_zero_words(std::span<const std::byte> pages, Word* words, std::byte* bitmap) {
-  size_t word_count = 0;
-  for (size_t mask_index = 0; mask_index < pages.size() / sizeof(Word) / kMaskWordCount; ++mask_index) {
-    uint64_t mask = 0;
-#pragma GCC unroll 64
-    for (size_t bit = 0; bit < kMaskWordCount; ++bit) {
-      const Word word = load_word<Word>(pages.data(), mask_index * kMaskWordCount + bit);
-      const auto is_nonzero = static_cast<uint64_t>(word != 0);
-      words[word_count] = word;
-      word_count += is_nonzero;
-      mask |= is_nonzero << bit;
-    }
-    store_word(bitmap, mask_index, mask);
-  }
-  return word_count;
-}
-
-template <typename Word>
-void insert_zero_words(const Word* words, const std::byte* bitmap, std::span<std::byte> pages) {
-  for (size_t mask_index = 0; mask_index < pages.size() / sizeof(Word) / kMaskWordCount; ++mask_index) {
-    std::byte* const output = &pages[mask_index * kMaskWordCount * sizeof(Word)];
-    auto mask = load_word<uint64_t>(bitmap, mask_index);
-    if (mask == UINT64_MAX) {
-      std::memcpy(output, words, kMaskWordCount * sizeof(Word));
-      words += kMaskWordCount;
-      continue;
-    }
-    std::memset(output, 0, kMaskWordCount * sizeof(Word));
-    for (; mask != 0; mask &= mask - 1) {
-      store_word(output, std::countr_zero(mask), *words++);
-    }
-  }
-}
-
 template <typename Word, size_t kOrder>
 size_t split_words(WordFilter filter, std::span<const std::byte> pages, std::byte* noise, std::byte* signal) {
   WordArray<Word> words;  // NOLINT(cppcoreguidelines-pro-type-member-init): written before it is read.
   std::fill_n(words.begin(), kMaxOrder, 0);
-  const size_t word_count = remove_zero_words(pages, &words[kMaxOrder], signal);
+  const size_t word_count = remove_zero_words<Word>(pages, reinterpret_cast<std::byte*>(&words[kMaxOrder]), signal);
   for (size_t index = 0; index < word_count; ++index) {
     words[index] = compute_residual(&words[index], kOrder);
     store_word(noise + index * filter.noise_size, 0, words[index]);
@@ -156,7 +107,7 @@ void join_words(WordFilter filter, size_t word_count, const std::byte* noise, co
     }
     words[index] = word;
   }
-  insert_zero_words(words.data(), signal, pages);
+  insert_zero_words<Word>(reinterpret_cast<const std::byte*>(words.data()), signal, pages);
 }
 
 template <typename Word>

@@ -1,12 +1,14 @@
 // Changes one file of a saved disk, powers the node on, reads its region and saves a cut. Or changes a
-// compressed stripe and decodes it.
+// compressed stripe or a bit-packed unit, and decodes it.
 #include <cmath>
 
 #include "base/hash.h"
 #include "control/cut_format.h"
 #include "store/compressed_stripe.h"
 #include "store/erasure_code.h"
+#include "store/sample_pages.h"
 #include "store/segment_file.h"
+#include "store/word_packer.h"
 #include "tests/fuzz/fuzz_support.h"
 #include "wire/job_protocol.fbs.h"
 
@@ -26,6 +28,7 @@ enum class Sample : uint8_t {
   kIndexFile,
   kSegmentFile,
   kCompressedStripe,
+  kPackedUnit,
   kCount
 };
 
@@ -132,6 +135,14 @@ void decode_mutated_stripe(InputReader& input) {
   }
 }
 
+void unpack_mutated_unit(InputReader& input) {
+  constexpr std::array kKinds{store::PageKind::kMaskedDoubles, store::PageKind::kFloats, store::PageKind::kOneWord};
+  const Buffer pages = store::make_pages(1 + input.read_choice(store::kUnitPageCount), kKinds[input.read_choice(3)]);
+  const Buffer packed = Buffer::allocate(pages.size());
+  const size_t size = store::pack_words(pages.span(), packed.span()).value();
+  static_cast<void>(store::unpack_words(mutate_bytes(packed.span().first(size), input).span(), pages.span()));
+}
+
 }  // namespace
 
 size_t get_sample_count() { return static_cast<size_t>(Sample::kCount); }
@@ -140,6 +151,9 @@ void run_input(InputReader& input) {
   const auto sample = static_cast<Sample>(input.read_choice(get_sample_count()));
   if (sample == Sample::kCompressedStripe) {
     return decode_mutated_stripe(input);
+  }
+  if (sample == Sample::kPackedUnit) {
+    return unpack_mutated_unit(input);
   }
   Fixture fixture(1);
   sim::SimulatedCluster& cluster = fixture.cluster;
