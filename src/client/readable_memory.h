@@ -15,7 +15,7 @@ namespace floe {
 /// Copies from `address`, which may be dangling, and returns whether it was readable.
 template <typename Value>
 bool copy_if_readable(uint64_t address, std::span<Value> values) {
-  const iovec local{values.data(), values.size_bytes()};
+  const iovec local{static_cast<void*>(values.data()), values.size_bytes()};
   const iovec remote{reinterpret_cast<void*>(address), values.size_bytes()};
   const long result = enter_kernel(
       {SYS_process_vm_readv, {::gettid(), reinterpret_cast<long>(&local), 1, reinterpret_cast<long>(&remote), 1}});

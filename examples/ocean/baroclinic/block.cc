@@ -71,6 +71,7 @@ void Block::initialize_row(const Basin& basin, const Climatology& climatology, i
     initialize_coefficients(basin, coefficient_row);
   }
   std::vector<double> level_depths;
+  level_depths.reserve(discretization_.level_count);
   for (int level = 0; level < discretization_.level_count; ++level) {
     level_depths.push_back((interface_depths_[level] + interface_depths_[level + 1]) / 2);
   }
