@@ -25,6 +25,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.copies_released",
     "coherence.gradual_deletion",
     "coherence.invalidation_of_dropped_reader",
+    "coherence.predicted_transfer",
     "coherence.read_of_dropped_hint_repeated",
     "coherence.read_waits_for_home_request",
     "coherence.stale_predicted_moves",

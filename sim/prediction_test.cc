@@ -18,8 +18,9 @@ class PredictionTest : public ScriptedCluster {
   void start_stencil(uint32_t node_count) {
     options.node_count = node_count;
     step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
-      return (has_false_sharing ? run_unaligned_step : run_stencil_step)(*this, {process.get_client(), 0}, task,
-                                                                         machine);
+      return (has_false_sharing     ? run_unaligned_step
+              : has_migrating_pages ? run_migrating_step
+                                    : run_stencil_step)(*this, {process.get_client(), 0}, task, machine);
     };
     start_cluster();
     run_job(cluster->get_world().get_node_ids());
@@ -60,9 +61,23 @@ class PredictionTest : public ScriptedCluster {
     return counts;
   }
 
+  std::map<wire::TypeId, int> count_messages_by_type(uint64_t step_count) {
+    std::map<wire::TypeId, int> counts;
+    get_fabric().set_observer([&](NodeId /*sender*/, NodeId /*receiver*/, Lane /*lane*/, const Packet& packet) {
+      ++counts[wire::read_envelope(packet)->type];
+    });
+    run_steps(step_count);
+    get_fabric().set_observer(nullptr);
+    return counts;
+  }
+
   uint64_t collective_period = UINT64_MAX;
   /// Whether neighbours both write the page between their bands, in either order.
   bool has_false_sharing = false;
+  /// Whether the tasks take turns to update each of some scattered pages.
+  bool has_migrating_pages = false;
+  /// Each follows a barrier, and has a halo in other pages.
+  uint64_t substep_count = 0;
   uint64_t warm_up_step_count = 10;
   uint64_t step_index = 0;  ///< The highest that a task has started.
 
@@ -90,6 +105,21 @@ class PredictionTest : public ScriptedCluster {
     co_return wire::StepResult::kNext;
   }
 
+  static Future<wire::StepResult> run_migrating_step(PredictionTest& test, ClientThread thread, SimulatedTask& task,
+                                                     SimulatedMachine& machine) {
+    const uint64_t index = task.get_step_index();
+    test.step_index = std::max(test.step_index, index);
+    for (const uint64_t page : {0, 70, 20, 150, 40, 110, 90, 180}) {
+      const uint64_t offset =
+          (test.first_page + page + 3 * ((task.get_index() + index) % task.get_count())) * kPageSize;
+      const uint64_t value = co_await machine.mapping.load(thread, offset);
+      EXPECT_TRUE(index == 0 || value == index);
+      co_await machine.mapping.store(thread, offset, index + 1);
+    }
+    co_await sleep_for(machine.clock, 1ms);
+    co_return wire::StepResult::kNext;
+  }
+
   static Future<wire::StepResult> run_stencil_step(PredictionTest& test, ClientThread thread, SimulatedTask& task,
                                                    SimulatedMachine& machine) {
     // The pages are apart, so that no fault takes a second one.
@@ -103,6 +133,14 @@ class PredictionTest : public ScriptedCluster {
       const uint64_t offset = get_offset(task.get_index() + distance, index);
       const uint64_t value = index == 0 ? 0 : co_await machine.mapping.load(thread, offset);
       EXPECT_EQ(value, index);
+    }
+    for (uint64_t substep = 0; substep < test.substep_count; ++substep) {
+      co_await task.wait_at_barrier();
+      const uint64_t count = index * test.substep_count + substep;
+      co_await machine.mapping.store(thread, get_offset(task.get_index(), count + 1) + 256 * kPageSize, count + 1);
+      const uint64_t offset = get_offset(task.get_index() + 1, count) + 256 * kPageSize;
+      const uint64_t value = count == 0 ? 0 : co_await machine.mapping.load(thread, offset);
+      EXPECT_EQ(value, count);
     }
     co_await sleep_for(machine.clock, 1ms);
     if ((index + 1) % test.collective_period == 0) {
@@ -142,15 +180,28 @@ TEST_F(PredictionTest, PageWithTwoWritersIsPushedByWhicheverWroteLast) {
   has_ring_neighbors = has_false_sharing = true;
   warm_up_step_count = 100;
   start_stencil(4);
-  std::map<wire::TypeId, int> counts;
-  get_fabric().set_observer([&](NodeId /*sender*/, NodeId /*receiver*/, Lane /*lane*/, const Packet& packet) {
-    ++counts[wire::read_envelope(packet)->type];
-  });
-  run_steps(200);
-  get_fabric().set_observer(nullptr);
+  std::map<wire::TypeId, int> counts = count_messages_by_type(200);
   EXPECT_EQ(counts[wire::get_type_id<wire::ReadRequestT>()], 0);
   // A push that crosses the reader's OwnershipRequest is invalidated.
   EXPECT_LT(counts[wire::get_type_id<wire::InvalidateT>()], counts[wire::get_type_id<wire::OwnershipGrantT>()] / 10);
+}
+
+TEST_F(PredictionTest, StepWithManySubstepsNeedsNoRequest) {
+  substep_count = 37;
+  warm_up_step_count = 16;
+  start_stencil(3);
+  std::map<wire::TypeId, int> counts = count_messages_by_type(12);
+  EXPECT_EQ(counts[wire::get_type_id<wire::ReadRequestT>()], 0);
+  EXPECT_EQ(counts[wire::get_type_id<wire::InvalidateT>()], 0);
+}
+
+TEST_F(PredictionTest, OwnershipOfMigratingPagesIsRequestedTogether) {
+  has_migrating_pages = true;
+  warm_up_step_count = 12;
+  start_stencil(3);
+  // Of 8 pages a step, each task faults on only the first.
+  EXPECT_LE(count_messages_by_type(30)[wire::get_type_id<wire::ReadRequestT>()], 2 * 3 * 30);
+  EXPECT_GE(get_probe_count("coherence.predicted_transfer"), 6 * 3 * 30);
 }
 
 TEST_F(PredictionTest, RoundStartsWithoutMovesThatAreHeldUp) {

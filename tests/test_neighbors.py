@@ -84,3 +84,24 @@ def test_missing_neighbor_barrier_fails_the_job(cluster):
 def test_plain_client_has_no_task_identity(cluster):
     cluster.create(1)
     assert cluster.start_client(0, get_program("floe-neighbor-job")).wait(timeout=60) == 1
+
+
+def test_top_names_the_pages_that_move(cluster):
+    cluster.create(3, checkpoint_interval="off")
+    assert cluster.run_json("top", "--pages", "--interval=10ms")["ranges"] == []
+    start_job(cluster, "--steps=1000000000")
+    cluster.wait_for_step("job", 20)
+
+    def sample_pushes():
+        report = cluster.run_json("top", "--pages", "--interval=200ms")
+        return report if any(row["pushes_per_second"] > 0 for row in report["ranges"]) else None
+
+    report = wait_until(sample_pushes, "a halo is pushed")
+    assert [region["name"] for region in report["regions"]] == ["chain"] and report["missing_nodes"] == []
+    # Each task has two pages, and only those of a task with a neighbour on another node move.
+    nodes = [task["node"] for task in cluster.run_json("tasks", "job")["tasks"]]
+    for row in report["ranges"]:
+        index = row["offset"] // (2 * PAGE_SIZE)
+        assert row["nodes"] and set(row["nodes"]) <= set(nodes[max(index - 1, 0):index + 2]) - {nodes[index]}
+    wait_until(lambda: "\nchain " in cluster.run("top", "--pages", "--interval=200ms").stdout, "the table has a row")
+    assert "at most 60 s" in cluster.run("top", "--pages", "--interval=2m", exit_code=None).stderr

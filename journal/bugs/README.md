@@ -357,7 +357,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H394](../etcd.md) | etcd 3.7 has removed a flag that Floe passed (tested only against a stand-in) | fixed |
 | [H395](../../CHANGELOG.md#unreleased) | The commands printed for a crashed job left all other jobs paused | fixed |
 | [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
-| [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | open |
+| [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | fixed |
 | [H450](H450-connect-to-dead-process.md) | `floe_connect` waited for ever for a killed node that a debugger held | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |

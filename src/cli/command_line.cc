@@ -136,9 +136,12 @@ class CommandLine : public CommandParser {
       return bring_cluster_down(cluster, is_forced_);
     })->add_flag("--force", is_forced_, "Kill the processes with no freeze");
     add_cluster_command("status", "Show the state of the cluster", show_status);
-    CLI::App* top = add_cluster_command(
-        "top", "Show the state live, with the hottest nodes first",
-        [this](const auto& cluster) { return is_json() ? show_status(cluster) : show_top(cluster, top_); });
+    CLI::App* top =
+        add_cluster_command("top", "Show the state live, with the hottest nodes first", [this](const auto& cluster) {
+          top_.frame_count = is_json() ? 1 : top_.frame_count;
+          return is_json() && !top_.shows_pages ? show_status(cluster) : show_top(cluster, top_);
+        });
+    top->add_flag("--pages", top_.shows_pages, "Show the pages that move most between nodes, to find false sharing");
     add_parsed(top, "--interval", "TIME", top_.interval, parse_duration, "The time between frames (default: 1s)");
     add_parsed(top, "--count", "N", top_.frame_count, make_count_parser(UINT64_MAX),
                "Exit after N frames (default: never on a terminal, else 1)");

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "cli/cluster_client.h"
+#include "cli/page_traffic.h"
 #include "cli/status_command.h"
 
 namespace floe::cli {
@@ -43,6 +44,12 @@ std::string format_frame(const wire::StatusReplyT& status, uint64_t& initial_dir
   return text + "\n" + format_node_table(status, row_count, true);
 }
 
+Result<Report> make_status_frame(ClusterClient& client, Duration timeout, uint64_t& initial_dirty_bytes) {
+  const Result<wire::StatusReplyT> status = client.get_status(timeout);
+  FLOE_RETURN_IF_ERROR(status);
+  return Report{.text = format_frame(*status, initial_dirty_bytes)};
+}
+
 }  // namespace
 
 Result<Report> show_top(const ClusterDirectory& cluster, TopOptions options) {
@@ -54,15 +61,17 @@ Result<Report> show_top(const ClusterDirectory& cluster, TopOptions options) {
   ClusterClient client(cluster);
   uint64_t initial_dirty_bytes = 0;
   for (uint64_t index = 1;; ++index) {
-    const Result<wire::StatusReplyT> status = client.get_status(options.interval);
+    Result<Report> frame = options.shows_pages ? sample_page_traffic(client, options.interval, get_line_count())
+                                               : make_status_frame(client, options.interval, initial_dirty_bytes);
     const std::string_view prefix = is_terminal ? kClearScreen : index > 1 ? "\n" : "";
-    if (index == options.frame_count) {
-      FLOE_RETURN_IF_ERROR(status);
-      return Report{.text = fmt::format("{}{}", prefix, format_frame(*status, initial_dirty_bytes))};
+    if (index == options.frame_count || frame.has_error(ErrorCode::kInvalidArgument)) {
+      FLOE_RETURN_IF_ERROR(frame);
+      frame->text.insert(0, prefix);
+      return frame;
     }
-    // The display outlasts a power cut of the cluster.
-    std::cout << prefix << (status ? format_frame(*status, initial_dirty_bytes) : status.error().message + "\n");
-    if (!std::cout.flush() || !sleep_for(options.interval)) {
+    // The display outlasts a power cut of the cluster. A sample has itself taken the interval.
+    std::cout << prefix << (frame ? frame->text : frame.error().message + "\n");
+    if (!std::cout.flush() || !sleep_for(options.shows_pages && frame ? Duration(1ms) : options.interval)) {
       return Report();
     }
   }

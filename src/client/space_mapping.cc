@@ -131,6 +131,12 @@ Result<> SpaceMapping::register_with_node() {
   if (!descriptors[0]) {
     return make_system_error("cannot duplicate the userfaultfd");
   }
+  Result<FileDescriptor> queue_file = ipc::create_revocation_file();
+  FLOE_RETURN_IF_ERROR(queue_file);
+  Result<std::shared_ptr<ipc::RevocationQueue>> queue = ipc::map_revocation_queue(*queue_file);
+  FLOE_RETURN_IF_ERROR(queue);
+  revocations_.emplace(*std::move(queue), userfault_.get());
+  descriptors.push_back(*std::move(queue_file));
   FLOE_RETURN_IF_ERROR(
       connection_.call(wire::RegisterMappingRequestT{.accepts_lock = true}, kForever, std::move(descriptors)));
   client_lock_ = connection_.take_descriptors();

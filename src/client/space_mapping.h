@@ -2,10 +2,12 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "client/lease_fence.h"
 #include "client/node_connection.h"
+#include "client/revocation_schedule.h"
 
 namespace floe {
 
@@ -30,6 +32,9 @@ class SpaceMapping {
   /// Drops the page table entries of `run`, and lets the node know which of them stay absent. Thread-safe.
   Result<> unmap_pages(PageRun run);
 
+  /// For the thread that ends the phases of the task.
+  RevocationSchedule& get_revocations() { return *revocations_; }
+
   /// In the child of a fork, which has neither the mapping nor the thread, and must not destroy this object.
   void close_after_fork();
 
@@ -48,6 +53,7 @@ class SpaceMapping {
   ipc::Descriptors client_lock_;  ///< Shows the node's next process that this one still maps the frames.
   bool is_mapped_ = false;
   std::unique_ptr<LeaseFence> fence_;
+  std::optional<RevocationSchedule> revocations_;
   std::mutex notice_mutex_;
   std::mutex unmap_mutex_;
   std::once_flag revocation_;

@@ -14,6 +14,7 @@
 #include "client/cpp_streams.h"
 #include "client/file_buffers.h"
 #include "client/netcdf_datasets.h"
+#include "client/space_mapping.h"
 #include "ipc/mapped_memory.h"
 
 namespace floe {
@@ -107,6 +108,7 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
                                                TaskSegment::get_slot_offset(task_.task_index));
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
   is_restartable_ = reply.is_restartable;
+  task_.client->mapping->get_revocations().forget_requests();
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
 }
@@ -185,6 +187,7 @@ Result<bool> TaskRunner::run_steps() {
       if (!program_.neighbors) {
         FLOE_RETURN_IF_ERROR(drain_output());
       }
+      end_phase();
       synchronizer_->end_step();
     } else if (*result == wire::StepResult::kYield) {
       synchronizer_->yield_step();
@@ -283,6 +286,7 @@ Result<> TaskRunner::run_collective(wire::CollectiveKind kind, std::span<double>
         const size_t value_count = values.size();
         do {
           const std::span<double> part = values.first(std::min(values.size(), kMaxCollectiveValueCount));
+          end_phase_inside_step();
           synchronizer_->enter_collective(kind, value_count, part);
           FLOE_RETURN_IF_ERROR(wait_until_ready([this] { return synchronizer_->poll_collective(); }));
           const std::span<const double> result = synchronizer_->get_segment().get_result();
@@ -301,9 +305,18 @@ Result<> TaskRunner::run_neighbor_barrier() {
     if (!program_.neighbors) {
       return Error{ErrorCode::kInvalidArgument, "floe_neighbor_barrier needs floe_set_neighbors before floe_run_task"};
     }
+    end_phase_inside_step();
     synchronizer_->enter_neighbor_barrier();
     return wait_until_ready([this] { return synchronizer_->poll_neighbor_barrier(); });
   });
+}
+
+void TaskRunner::end_phase() const { task_.client->mapping->get_revocations().end_phase(slot_.load()->phase); }
+
+void TaskRunner::end_phase_inside_step() const {
+  if (synchronizer_->does_next_wait_end_phase()) {
+    end_phase();
+  }
 }
 
 Result<> TaskRunner::drain_output() {

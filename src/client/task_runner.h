@@ -59,6 +59,9 @@ class TaskRunner {
   /// The same inside a step, where it fails unless the status becomes kReady.
   Result<> wait_until_ready(auto poll);
   /// Keeps the output from before a barrier ahead of all output from after it, if the node does not.
+  /// Gives up the access to pages that the node expects to move next.
+  void end_phase() const;
+  void end_phase_inside_step() const;
   Result<> drain_output();
   Duration read_cpu_clock() const;
   void record_compute_start();

@@ -32,7 +32,10 @@ BarrierPredictor::BarrierPredictor(wire::Router& router, Generation generation, 
 
 void BarrierPredictor::add_task_client(ClientId client, uint64_t job_id) { job_by_client_.emplace(client, job_id); }
 
-void BarrierPredictor::remove_client(ClientId client) { job_by_client_.erase(client); }
+void BarrierPredictor::remove_client(ClientId client) {
+  job_by_client_.erase(client);
+  cancel_transfers(client);
+}
 
 void BarrierPredictor::set_epoch(Epoch epoch, bool can_send) {
   epoch_ = epoch;
@@ -51,9 +54,68 @@ BarrierPredictor::Job* BarrierPredictor::find_job(uint64_t job_id) {
   return found == jobs_.end() ? nullptr : &found->second;
 }
 
-void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access) {
+BarrierPredictor::Job* BarrierPredictor::find_client_job(ClientId client) {
   const auto job_id = job_by_client_.find(client);
-  Job* const job = job_id == job_by_client_.end() ? nullptr : find_job(job_id->second);
+  return job_id == job_by_client_.end() ? nullptr : find_job(job_id->second);
+}
+
+void BarrierPredictor::record_transfer(ClientId client, PageRun run) {
+  if (Job* const job = find_client_job(client)) {
+    job->transfers.record_transfer(run, client, job->phases->get_client_phase(client));
+  }
+}
+
+// The end of the previous phase would be too early: the last writer may still be in it.
+void BarrierPredictor::request_due_transfers(ClientId client) {
+  Job* const job = find_client_job(client);
+  if (job == nullptr || !can_send_) {
+    return;
+  }
+  const uint64_t phase = job->phases->get_client_phase(client);
+  std::vector<PageRun> runs;
+  for (const PageIndex page : job->transfers.take_due_pages(client, phase)) {
+    if (const PageEntry& entry = pages_.table[page]; !entry.is_owned() && entry.is_idle()) {
+      append_run(runs, {page, 1});
+    }
+  }
+  if (!runs.empty()) {
+    cancel_transfers(client);
+  }
+  for (const PageRun run : runs) {
+    request_transfer(client, run, phase);
+  }
+}
+
+void BarrierPredictor::request_transfer(ClientId client, PageRun run, uint64_t phase) {
+  // A freeze cannot recall the grants that wait for a link, and a guess must not take the credit of a real write.
+  if (run.count == 0 || access_.is_link_full() || pages_.dirty.get_available() < 4 * run.count) {
+    return;
+  }
+  count_probe<"coherence.predicted_transfer">();
+  const auto request =
+      std::make_shared<AccessRequest>(AccessRequest{.window = run, .access = Access::kWrite, .client = client});
+  request->on_ready = guard([this, client, run, phase](const Result<PageRun>& granted) {
+    if (Job* const job = find_client_job(client); job != nullptr && granted) {
+      pages_.mapping.map(client, *granted, Access::kWrite);
+      job->transfers.record_transfer(*granted, client, phase);
+      record_fault(client, *granted, Access::kWrite);
+      request_transfer(client, {granted->end(), run.count - granted->count}, phase);
+    }
+  });
+  transfer_requests_[client].push_back(request);
+  access_.acquire(request);
+}
+
+void BarrierPredictor::cancel_transfers(ClientId client) {
+  if (const auto requests = transfer_requests_.extract(client)) {
+    for (const std::shared_ptr<AccessRequest>& request : requests.mapped()) {
+      request->on_ready = nullptr;
+    }
+  }
+}
+
+void BarrierPredictor::record_fault(ClientId client, PageRun run, Access access) {
+  Job* const job = find_client_job(client);
   if (job == nullptr) {
     return;
   }
@@ -200,25 +262,11 @@ std::vector<wire::ReleasedRun> BarrierPredictor::release_copies(NodeId owner,
       runs.emplace_back(page, 1, push_phase);
     }
   }
-  drop_copies(runs);
-  return runs;
-}
-
-// Each call costs a TLB shootdown, so runs that have only a few absent pages between them share one.
-void BarrierPredictor::drop_copies(std::span<const wire::ReleasedRun> runs) {
-  const auto is_absent = [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone; };
-  for (auto next = runs.begin(); next != runs.end();) {
-    PageRun merged = get_run(*next);
-    for (++next; next != runs.end(); ++next) {
-      const PageRun gap{merged.end(), next->first_page() - merged.end()};
-      if (gap.count > PageTable::kBlockPageCount || pages_.table.take_while(gap, is_absent).count < gap.count) {
-        break;
-      }
-      merged.count += gap.count + next->page_count();
-    }
+  for (const wire::ReleasedRun& run : runs) {
     count_probe<"coherence.predicted_release">();
-    cache_.drop(merged);
+    cache_.drop(get_run(run));
   }
+  return runs;
 }
 
 std::vector<wire::PushedRun> BarrierPredictor::add_reader(NodeId reader, std::span<const PageRun> runs) {
@@ -305,6 +353,13 @@ void BarrierPredictor::apply_moves(NodeId sender, Job* job, const Moves& moves) 
   for (const wire::ReleasedRun& release : moves.message.releases) {
     apply_release(sender, job, release);
   }
+  // Making one page dirty may have started the writeback of another.
+  std::erase_if(grants_, [this](const PageGrant& grant) {
+    const auto allows_access = [&](PageIndex /*page*/, const PageEntry& entry) { return entry.allows(grant.access); };
+    return pages_.table.take_while(grant.run, allows_access) != grant.run;
+  });
+  pages_.mapping.map_runs(grants_);
+  grants_.clear();
 }
 
 // A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,
@@ -316,6 +371,7 @@ void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t phase, Page
   };
   for (const PageRun part : pages_.table.find_runs(run, must_install)) {
     cache_.install(part, data.slice((part.first - run.first) * kPageSize, part.get_byte_count()));
+    pages_.traffic.record_move(part, TrafficMeter::Move::kPush);
     for (const PageIndex page : part.get_pages()) {
       PageEntry& entry = pages_.table[page];
       entry.role = Role::kReader;
@@ -330,19 +386,15 @@ void BarrierPredictor::install_push(NodeId owner, Job* job, uint64_t phase, Page
 
 void BarrierPredictor::map_pushed_copies(Job& job, uint64_t phase, PageRun run) {
   job.patterns.extend_patterns(run);
-  std::vector<std::pair<ClientId, PageRun>> mappings;
+  std::optional<CopyPatterns::Reader> previous_reader;
   for (const PageIndex page : run.get_pages()) {
-    const std::optional<ClientId> reader = job.patterns.record_push(page, phase);
-    if (!reader) {
-      continue;
+    const std::optional<CopyPatterns::Reader> reader = job.patterns.record_push(page, phase);
+    if (reader && reader == previous_reader) {
+      ++grants_.back().run.count;
+    } else if (reader) {
+      grants_.push_back({reader->client, {page, 1}, Access::kRead, reader->release_phase});
     }
-    if (mappings.empty() || mappings.back().first != *reader || mappings.back().second.end() != page) {
-      mappings.emplace_back(*reader, PageRun{page, 0});
-    }
-    ++mappings.back().second.count;
-  }
-  for (const auto& [reader, part] : mappings) {
-    pages_.mapping.map(reader, part, Access::kRead);
+    previous_reader = reader;
   }
 }
 
@@ -363,11 +415,11 @@ void BarrierPredictor::apply_release(NodeId reader, Job* job, const wire::Releas
     return entry.is_owned() && entry.is_idle() && !entry.has_readers() && !pages_.needs_space(page, entry);
   };
   for (const PageRun part : pages_.table.find_runs(run, is_free_to_write)) {
-    restore_write_access(*job, part);
+    restore_write_access(*job, part, release.push_phase());
   }
 }
 
-void BarrierPredictor::restore_write_access(const Job& job, PageRun run) {
+void BarrierPredictor::restore_write_access(const Job& job, PageRun run, uint64_t push_phase) {
   while (run.count > 0) {
     const std::optional<ClientId> writer = job.writes.find_writer(run.first);
     if (!writer || !job_by_client_.contains(*writer)) {
@@ -379,7 +431,7 @@ void BarrierPredictor::restore_write_access(const Job& job, PageRun run) {
     if (writable.count == 0) {
       return;  // The task's own fault will wait.
     }
-    pages_.mapping.map(*writer, writable, Access::kWrite);
+    grants_.push_back({*writer, writable, Access::kWrite, push_phase});
     run = {writable.end(), run.count - writable.count};
   }
 }

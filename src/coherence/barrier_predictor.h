@@ -8,6 +8,7 @@
 #include "coherence/copy_patterns.h"
 #include "coherence/move_counter.h"
 #include "coherence/page_access.h"
+#include "coherence/transfer_patterns.h"
 #include "coherence/write_history.h"
 #include "sync/barrier_observer.h"
 
@@ -38,6 +39,10 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
 
   /// A fault of `client` was resolved with `run`.
   void record_fault(ClientId client, PageRun run, Access access);
+  /// A fault of `client` has taken the ownership of `run` from another node.
+  void record_transfer(ClientId client, PageRun run);
+  /// Called at each fault. Requests the ownership of all pages that `client` is expected to take in its present phase.
+  void request_due_transfers(ClientId client);
   /// The copies of `run` are about to be dropped for their owner.
   void record_invalidation(PageRun run);
 
@@ -67,16 +72,19 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
     uint64_t due_phase = 0;
     MoveCounter received_moves;
     WriteHistory writes;
+    TransferPatterns transfers;
   };
 
   Job* find_job(uint64_t job_id);
+  Job* find_client_job(ClientId client);
+  void cancel_transfers(ClientId client);
+  void request_transfer(ClientId client, PageRun run, uint64_t phase);
   bool can_send_to(NodeId node) const { return can_send_ && pages_.may_have_copies(node); }
   /// Returns the pushes that `reader` has asked for at the end of `phase`, and forgets those of earlier phases.
   static std::vector<PageRun> take_pushes(Job& job, NodeId reader, uint64_t phase);
   /// Drops the released copies and adds the reader of the pushed pages.
   wire::PredictedMovesT apply_plan(NodeId node, const Plan& plan, uint64_t job_id, uint64_t phase);
   std::vector<wire::ReleasedRun> release_copies(NodeId owner, std::span<const CopyPatterns::Release> releases);
-  void drop_copies(std::span<const wire::ReleasedRun> runs);
   /// Returns the parts of `runs` that can be pushed, and makes `reader` a reader of them.
   std::vector<wire::PushedRun> add_reader(NodeId reader, std::span<const PageRun> runs);
   void protect_pushed_pages(std::vector<wire::PushedRun> pushes);
@@ -87,7 +95,7 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
   void install_push(NodeId owner, Job* job, uint64_t phase, PageRun run, const Buffer& data);
   void map_pushed_copies(Job& job, uint64_t phase, PageRun run);
   void apply_release(NodeId reader, Job* job, const wire::ReleasedRun& release);
-  void restore_write_access(const Job& job, PageRun run);
+  void restore_write_access(const Job& job, PageRun run, uint64_t push_phase);
 
   wire::Router& router_;
   wire::Messenger messenger_;
@@ -96,6 +104,10 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
   PageAccess& access_;
   std::map<uint64_t, Job> jobs_;
   absl::flat_hash_map<ClientId, uint64_t> job_by_client_;
+  /// The latest predicted transfers of each client.
+  absl::flat_hash_map<ClientId, std::vector<std::shared_ptr<AccessRequest>>> transfer_requests_;
+  /// What the message that is being applied lets the tasks access.
+  std::vector<PageGrant> grants_;
   Epoch epoch_ = 0;
   Epoch min_epoch_ = 0;
   bool can_send_ = false;

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+#include <string>
+
 namespace floe {
 namespace {
 
@@ -34,7 +37,7 @@ class CopyPatternsTest : public testing::Test {
     }
     if (push_phase_ == phase_++ && !std::exchange(has_copy_, true)) {
       ++push_count_;
-      is_mapped_ = patterns_.record_push(kPage, phase_) == kClient;
+      is_mapped_ = patterns_.record_push(kPage, phase_).has_value();
     }
   }
 
@@ -43,6 +46,22 @@ class CopyPatternsTest : public testing::Test {
     for (int index = 0; index < period_count * period; ++index) {
       run_phase(is_read && index % period == 0, index % period == period - 1);
     }
+  }
+
+  /// Each letter of `cycle` is a phase in which the page is read (r), written (w) or neither.
+  /// Returns the faults and invalidations that take messages.
+  int run_cycles(int cycle_count, const std::string& cycle) {
+    fault_count_ = invalidation_count_ = 0;
+    for (int index = 0; index < cycle_count; ++index) {
+      for (const char letter : cycle) {
+        run_phase(letter == 'r', letter == 'w');
+      }
+    }
+    return fault_count_ + invalidation_count_;
+  }
+
+  static std::string repeat_text(int count, const std::string& text) {
+    return count == 0 ? "" : text + repeat_text(count - 1, text);
   }
 
   CopyPatterns patterns_;
@@ -85,11 +104,47 @@ TEST_F(CopyPatternsTest, StopsPushingAPageThatIsNoLongerRead) {
   EXPECT_LE(push_count_, 100);
 }
 
-TEST_F(CopyPatternsTest, PredictsNothingForIrregularReads) {
-  for (int index = 0; index < 100; ++index) {
-    run_periods(1, 2 + index % 3);
+TEST_F(CopyPatternsTest, LearnsACycleOfAnyLengthAndIntervals) {
+  for (const std::string& cycle :
+       {"r" + std::string(50, '.') + "w" + std::string(50, '.'), "rw" + std::string(5000, '.'),
+        std::string("rwr.wr..w"), std::string("rrw..r.wrwrrrrw."), "." + repeat_text(25, "rw"),
+        "." + repeat_text(25, "wr"), "..." + repeat_text(18, "rw") + "r..." + repeat_text(18, "wr") + "w",
+        repeat_text(200, "rw") + "."}) {
+    patterns_ = {};
+    run_cycles(6, cycle);
+    EXPECT_EQ(run_cycles(50, cycle), 0) << cycle.substr(0, 80);
   }
-  EXPECT_EQ(push_count_, 0);
+}
+
+TEST_F(CopyPatternsTest, LearnsRandomCycles) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.
+  int learned_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    std::string cycle(4 + random() % 150, '.');
+    std::ranges::generate(cycle, [&] { return "rw."[random() % 3]; });
+    patterns_ = {};
+    run_cycles(10, cycle);
+    learned_count += run_cycles(20, cycle) == 0 ? 1 : 0;
+  }
+  // The others keep a needless push, and relearn a part of their cycle when it is the one that stays unmapped.
+  EXPECT_GE(learned_count, 290);
+}
+
+TEST_F(CopyPatternsTest, PredictsTheInsideOfLoopsOfVaryingLengths) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.
+  int message_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    message_count += run_cycles(1, "." + repeat_text(40 + static_cast<int>(random() % 20), "rw"));
+  }
+  EXPECT_LT(message_count, 100 * 10);
+}
+
+TEST_F(CopyPatternsTest, RarelyPushesAPageWithRandomIntervals) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.
+  for (int index = 0; index < 1000; ++index) {
+    run_periods(1, 2 + static_cast<int>(random() % 20));
+  }
+  EXPECT_LT(push_count_, 100);
 }
 
 TEST_F(CopyPatternsTest, KeepsACopyThatIsNeverWritten) {

@@ -92,7 +92,11 @@ void FaultHandler::handle_fault(const PageFault& fault) {
                       }
                     }});
   thread.request->client = fault.client;
+  const PageEntry& entry = pages_.table[fault.page];
+  thread.is_taking_ownership =
+      fault.access == Access::kWrite && !entry.is_owned() && entry.awaiting != Awaiting::kOwnershipGrant;
   access_.acquire(thread.request);
+  barrier_predictor_.request_due_transfers(fault.client);
 }
 
 void FaultHandler::keep_lower_holds(Thread& thread, PageIndex page) {
@@ -121,6 +125,9 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
     mapped_run = restore_chunk_access(fault, run);
   }
   map_run(fault, run);
+  if (thread.is_taking_ownership && !thread.request->is_first_write) {
+    barrier_predictor_.record_transfer(fault.client, run);
+  }
   if (std::exchange(thread.checkpoint_stall, nullptr)) {
     thread.resolution_time = clock_.now();
   }

@@ -42,6 +42,8 @@ class FaultHandler : public AsyncScope {
     /// The consecutive faults on recent pages, which suggest that the instruction did not retire.
     uint32_t refault_count = 0;
     std::shared_ptr<AccessRequest> request;
+    /// `request` has asked another node for the ownership of its page.
+    bool is_taking_ownership = false;
     /// Set while a write fault on a page of this node is resolved during a checkpoint.
     StallMeter::Stall checkpoint_stall;
     /// Rises with each such fault that closely follows `resolution_time`, and falls with each other one.

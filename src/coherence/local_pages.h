@@ -9,6 +9,7 @@
 #include "coherence/page_table.h"
 #include "coherence/page_waiters.h"
 #include "coherence/stall_meter.h"
+#include "coherence/traffic_meter.h"
 #include "env/page_mapping.h"
 
 namespace floe {
@@ -88,6 +89,7 @@ struct LocalPages : AsyncScope {
   /// The waits of writers for credit, frames, stop points and copy-on-write.
   StallMeter write_stalls;
   uint64_t write_fault_count = 0;
+  TrafficMeter traffic;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
   /// The nodes that have released their read copies, and have not read a page from this node since. See CopyReleaser.

@@ -263,6 +263,7 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
   }
   if (run.count > 0) {
     cache_.install(run, grant.payload);
+    pages_.traffic.record_move(run, TrafficMeter::Move::kFetch);
   }
   for (const PageIndex page : requested_run.get_pages()) {
     PageEntry& entry = pages_.table[page];
@@ -306,6 +307,7 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
   }
 
   if (grant.message.needs_commit) {
+    pages_.traffic.record_move(run, TrafficMeter::Move::kTransfer);
     const wire::CommitTransferT commit{.first_page = run.first, .page_count = static_cast<uint32_t>(run.count)};
     messenger_.call(homes_.get_page_home(run.first), commit, kForever)
         .then(guard(pages_.cancel_on_reset([this](const Result<>& result) {

@@ -19,6 +19,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       predictor_(router, generation, pages_, cache_, access_),
       streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_),
       faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_),
+      traffic_(router, clients, generation, pages_.traffic),
       memory_(router.get_clock(), clients, generation, mapping, access_),
       discards_(router.get_clock(), clients, generation, regions_, pages_, cache_, writeback_, owner_, requester_,
                 access_),

@@ -8,6 +8,7 @@
 #include "coherence/page_relocator.h"
 #include "coherence/page_streamer.h"
 #include "coherence/reassignment.h"
+#include "coherence/traffic_service.h"
 
 namespace floe {
 
@@ -90,6 +91,7 @@ class Space : public AsyncScope {
   WorkingSets working_sets_;
   PageStreamer streamer_;
   FaultHandler faults_;
+  TrafficService traffic_;
   MemoryService memory_;
   DiscardService discards_;
   Reassignment reassignment_;

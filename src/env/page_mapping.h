@@ -22,6 +22,15 @@ struct PageFault {
   Access access = Access::kRead;
 };
 
+/// The arguments of one `PageMapping::map`.
+struct PageGrant {
+  ClientId client{};
+  PageRun run;
+  Access access = Access::kRead;
+  /// The phase of the client's task at whose end `access` will probably be withdrawn, or 0. It affects only speed.
+  uint64_t last_phase = 0;
+};
+
 /// This node's page frames, and the page tables of the clients that map them.
 ///
 /// A client can access a page only as `map` has allowed, whether or not the page has a frame. Every call takes effect
@@ -87,6 +96,12 @@ class PageMapping {
 
   /// Allows `client` at least `access` to `run`, which has frames, and wakes its threads that are blocked in `run`.
   virtual void map(ClientId client, PageRun run, Access access) = 0;
+  /// The same for many runs, which do not overlap.
+  virtual void map_runs(std::span<const PageGrant> grants) {
+    for (const PageGrant& grant : grants) {
+      map(grant.client, grant.run, grant.access);
+    }
+  }
   /// Withdraws write access to `run` from every client. No store changes those frames after this returns.
   virtual void write_protect(PageRun run) = 0;
   /// The same off the event loop, for all clients in parallel. Each page is protected at some time before the result is

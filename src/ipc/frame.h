@@ -14,7 +14,7 @@ namespace floe::ipc {
 
 /// The limit on the header and the payload together.
 inline constexpr size_t kMaxFrameSize = size_t{32} << 20;
-inline constexpr size_t kMaxDescriptorCount = 2;
+inline constexpr size_t kMaxDescriptorCount = 3;
 
 using Descriptors = std::vector<FileDescriptor>;
 

@@ -52,11 +52,15 @@ void TaskSynchronizer::record_compute_end(TimePoint now, Duration cpu_time) cons
 }
 
 // An occasional collective, such as a convergence test in every tenth step, would break the period of every page.
+bool TaskSynchronizer::does_next_wait_end_phase() const {
+  return wait_count_ < previous_wait_count_ || wait_count_ >= kMaxOccasionalWaitCount;
+}
+
 void TaskSynchronizer::advance_phase_inside_step() {
-  ++wait_count_;
-  if (wait_count_ <= previous_wait_count_ || wait_count_ > kMaxOccasionalWaitCount) {
+  if (does_next_wait_end_phase()) {
     add_to_counter(slot_.phase, 1);
   }
+  ++wait_count_;
 }
 
 void TaskSynchronizer::publish_position(wire::TaskPosition position) {

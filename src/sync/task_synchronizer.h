@@ -39,6 +39,8 @@ class TaskSynchronizer {
   /// kReady: run step `get_step_index`. Also the first call after the construction.
   Status poll_step();
 
+  /// Of a neighbour barrier or a collective.
+  bool does_next_wait_end_phase() const;
   void enter_neighbor_barrier();
   Status poll_neighbor_barrier();
   const std::string& describe_mismatch() const { return mismatch_; }

@@ -1,3 +1,5 @@
+#include "client/client.h"
+
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -10,6 +12,7 @@
 #include <latch>
 #include <numeric>
 
+#include "client/space_mapping.h"
 #include "client/threads.h"
 #include "fake_node.h"
 #include "floe/floe.h"
@@ -119,6 +122,44 @@ TEST_F(ClientTest, FaultsOnlyForAccessThatIsNotAllowed) {
   EXPECT_EQ(get_fault_count(), 2);
   node->run([](State& state) { state.free_frames({3, 1}); });
   EXPECT_EQ(load_word(3), 0);
+}
+
+TEST_F(ClientTest, FrameOfACopyThatTheTaskHasUnmappedStaysButCannotBeRead) {
+  store_word(0, 1);
+  for (uint64_t phase = 1; phase <= 4; ++phase) {
+    node->run([phase](State& state) {
+      state.mapping->write_frames(5 * kPageSize, Buffer::copy_from(std::string(kPageSize, static_cast<char>(phase))));
+      state.mapping->map_runs(std::array{PageGrant{state.faults.at(0).client, {5, 1}, Access::kRead, phase}});
+    });
+    EXPECT_EQ(load_word(5) & 0xff, phase);
+    if (phase != 3) {  // The node must then remove the entry itself.
+      client->mapping->get_revocations().end_phase(phase);
+    }
+    const uint64_t word = node->run([](State& state) {
+      state.mapping->free_frames({5, 1});
+      return read_frame_word(state, 5);
+    });
+    EXPECT_EQ(word & 0xff, phase % 2 == 0 ? phase : 0);
+  }
+  EXPECT_EQ(get_fault_count(), 1);
+  EXPECT_EQ(load_word(5), 0);
+  EXPECT_EQ(get_fault_count(), 2);
+}
+
+TEST_F(ClientTest, TaskThatServesACancelledRevocationNeitherHangsNorKeepsItsAccess) {
+  store_word(0, 1);
+  node->run([](State& state) {
+    const ClientId client = state.faults.at(0).client;
+    state.mapping->map_runs(std::array{PageGrant{client, {0, 1}, Access::kWrite, 1}});
+    state.mapping->write_protect({0, 1});
+    state.mapping->map(client, {0, 1}, Access::kWrite);
+  });
+  client->mapping->get_revocations().end_phase(1);
+  store_word(0, 2);
+  EXPECT_EQ(get_fault_count(), 1);
+  node->run([](State& state) { state.mapping->write_protect({0, 1}); });
+  store_word(0, 3);
+  EXPECT_EQ(get_fault_count(), 2);
 }
 
 TEST_F(ClientTest, FailedPagesWorkOnceServable) {

@@ -45,13 +45,14 @@ constexpr PageRun get_chunk_pages(uint64_t chunk) { return {chunk * kChunkPageCo
 
 ClientPageTable::ClientPageTable(asio::io_context& context, const MappingLease& lease, FrameFile& frames,
                                  ClientId client, std::unique_ptr<PageTableWorker> worker, FileDescriptor userfault,
-                                 FileDescriptor notice_socket)
+                                 FileDescriptor notice_socket, std::shared_ptr<ipc::RevocationQueue> revocation_queue)
     : lease_(lease),
       frames_(&frames),
       client_(client),
       worker_(std::move(worker)),
       userfault_(context, userfault.release()),
-      notice_socket_(std::move(notice_socket)) {
+      notice_socket_(std::move(notice_socket)),
+      revocations_(std::move(revocation_queue)) {
   userfault_.native_non_blocking(true);
 }
 
@@ -63,7 +64,9 @@ bool ClientPageTable::try_unblock() {
   if (!protecting_runs_.empty()) {
     record_protection(*outcome);
   } else if (blocked_call_.request == UFFDIO_CONTINUE && !is_retired()) {
-    frames_->reveal_frames(blocked_call_.runs.front());
+    for (const PageRun run : blocked_call_.runs) {
+      frames_->reveal_frames(run);
+    }
   } else if (blocked_call_.request == kPoisonRequest && outcome->error_number == 0) {
     send_notice(blocked_call_.runs.front());
   }
@@ -72,6 +75,7 @@ bool ClientPageTable::try_unblock() {
 
 bool ClientPageTable::allows(PageIndex page, Access access) {
   interrupt_protection();
+  apply_revocations();
   return (access == Access::kWrite ? writable_ : mapped_).contains(page);
 }
 
@@ -94,6 +98,8 @@ void ClientPageTable::map(PageRun run, Access access) {
   if (is_blocked()) {
     return;
   }
+  apply_revocations();
+  revocations_.cancel_requests(run);
   if (access == Access::kWrite) {
     for (const PageRun unwritable_run : writable_.find_gaps(run)) {
       for (const PageRun read_only_run : mapped_.find_runs(unwritable_run)) {
@@ -104,13 +110,77 @@ void ClientPageTable::map(PageRun run, Access access) {
   }
   for (const PageRun absent_run : mapped_.find_gaps(run)) {
     install_entries(absent_run, access);
-    empty_chunks_.erase(empty_chunks_.lower_bound(get_chunk(absent_run.first)),
-                        empty_chunks_.upper_bound(get_chunk(absent_run.end() - 1)));
   }
+  record_mapped_run(run);
+}
+
+void ClientPageTable::record_mapped_run(PageRun run) {
+  empty_chunks_.erase(empty_chunks_.lower_bound(get_chunk(run.first)),
+                      empty_chunks_.upper_bound(get_chunk(run.end() - 1)));
   mapped_.insert(run);
 }
 
+// An ioctl that fails leaves less access than is recorded, which the next fault restores.
+void ClientPageTable::map_runs(std::span<const PageGrant> grants) {
+  interrupt_protection();
+  apply_revocations();
+  PageTableWorker::Call call{.request = UFFDIO_CONTINUE, .mode = kContinueModeWriteProtect};
+  for (const auto& [client, run, access, last_phase] : grants) {
+    const bool is_usual = access == Access::kRead
+                              ? !maps_any_page(run) && frames_->find_visible_runs(run) == std::vector{run}
+                              : mapped_.find_gaps(run).empty();
+    if (!is_usual) {
+      map(run, access);
+    } else if (access == Access::kRead) {
+      call.runs.push_back(run);
+    } else {
+      call.unprotected_runs.push_back(run);
+    }
+  }
+  if (is_blocked()) {
+    return;
+  }
+  for (const PageRun run : call.runs) {
+    revocations_.cancel_requests(run);
+    unmapping_.erase(run);
+    record_mapped_run(run);
+  }
+  for (const PageRun run : call.unprotected_runs) {
+    revocations_.cancel_requests(run);
+    writable_.insert(run);
+  }
+  call.lease_expiry = lease_.get_expiry();
+  const std::optional<PageTableWorker::Outcome> outcome =
+      call.runs.empty() && call.unprotected_runs.empty() ? PageTableWorker::Outcome() : run_call(call);
+  if (!outcome) {
+    for (const PageRun run : call.unprotected_runs) {
+      frames_->unmap_frames(run);  // As in `change_protection`.
+    }
+    return;
+  }
+  if (outcome->error_number != 0) {
+    wake(ipc::kAllPages);
+  }
+  for (const PageGrant& grant : grants) {
+    if (grant.last_phase != 0) {
+      revocations_.request_revocation(grant.run, grant.access, grant.last_phase);
+    }
+  }
+}
+
+void ClientPageTable::apply_revocations() {
+  revocations_.take_confirmations([this](PageRun run, Access access) {
+    if (access == Access::kWrite) {
+      writable_.erase(run);
+    } else {
+      forget_entries(run);
+    }
+  });
+}
+
 void ClientPageTable::write_protect(PageRun run) {
+  apply_revocations();
+  revocations_.cancel_requests(run);
   if (const std::vector<PageRun> runs = merge_runs(writable_.erase(run)); !runs.empty()) {
     change_protection(runs, UFFDIO_WRITEPROTECT_MODE_WP);
   }
@@ -181,13 +251,25 @@ void ClientPageTable::record_protection(const PageTableWorker::Outcome& outcome)
 void ClientPageTable::restore(PageIndex page) {
   const PageRun rest_of_chunk{page, get_chunk_end(page) - page};
   if (writable_.contains(page)) {
-    install_entries(writable_.find_runs(rest_of_chunk).front(), Access::kWrite);
+    // The client may have protected the entries for a request that has been cancelled.
+    const PageRun run = writable_.find_runs(rest_of_chunk).front();
+    revocations_.cancel_requests(run);
+    change_protection({&run, 1}, 0);
+    install_entries(run, Access::kWrite);
   } else {
     install_entries(writable_.find_gaps(mapped_.find_runs(rest_of_chunk).front()).front(), Access::kRead);
   }
 }
 
 void ClientPageTable::record_unmap(PageRun run) {
+  revocations_.cancel_requests(run);
+  forget_entries(run);
+  if (empty_chunks_.size() > kMaxEmptyChunkCount) {
+    reclaim_empty_chunks();
+  }
+}
+
+void ClientPageTable::forget_entries(PageRun run) {
   writable_.erase(run);
   for (const PageRun removed_run : mapped_.erase(run)) {
     for (uint64_t chunk = get_chunk(removed_run.first); chunk <= get_chunk(removed_run.end() - 1); ++chunk) {
@@ -195,9 +277,6 @@ void ClientPageTable::record_unmap(PageRun run) {
         empty_chunks_.insert(chunk);
       }
     }
-  }
-  if (empty_chunks_.size() > kMaxEmptyChunkCount) {
-    reclaim_empty_chunks();
   }
 }
 
@@ -248,7 +327,9 @@ std::optional<PageTableWorker::Outcome> ClientPageTable::run_call(const PageTabl
     blocked_call_ = call;
     // The call cannot be cancelled, and would map whatever frames the pages have by the time that it proceeds.
     if (call.request == UFFDIO_CONTINUE) {
-      frames_->hide_frames(call.runs.front());
+      for (const PageRun run : call.runs) {
+        frames_->hide_frames(run);
+      }
     }
     block_handler_();
   }
@@ -257,6 +338,7 @@ std::optional<PageTableWorker::Outcome> ClientPageTable::run_call(const PageTabl
 
 void ClientPageTable::install_entries(PageRun run, Access access) {
   unmapping_.erase(run);
+  revocations_.cancel_requests(run);
   for (const PageRun visible_run : frames_->find_visible_runs(run)) {
     install_visible_entries(visible_run, access);
   }

@@ -12,6 +12,7 @@
 #include "linux/mapping/frame_file.h"
 #include "linux/mapping/mapping_lease.h"
 #include "linux/mapping/page_table_worker.h"
+#include "linux/mapping/revocation_tracker.h"
 
 namespace floe {
 
@@ -28,7 +29,8 @@ namespace floe {
 class ClientPageTable {
  public:
   ClientPageTable(asio::io_context& context, const MappingLease& lease, FrameFile& frames, ClientId client,
-                  std::unique_ptr<PageTableWorker> worker, FileDescriptor userfault, FileDescriptor notice_socket);
+                  std::unique_ptr<PageTableWorker> worker, FileDescriptor userfault, FileDescriptor notice_socket,
+                  std::shared_ptr<ipc::RevocationQueue> revocation_queue);
 
   /// `handler` runs inside the call in which the page table becomes blocked.
   void set_block_handler(Callback handler) { block_handler_ = std::move(handler); }
@@ -47,6 +49,10 @@ class ClientPageTable {
   std::vector<PageFault> read_faults();
 
   void map(PageRun run, Access access);
+  /// Makes one call of the worker for all that is usual in a halo. `grants` are for this client.
+  void map_runs(std::span<const PageGrant> grants);
+  /// Records the access that the client has given up by itself.
+  void apply_revocations();
   void write_protect(PageRun run);
   /// Advances the background write protection, and removes the pages that it has queued from the front of `range`.
   /// Returns true once all of `range` has been protected. While blocked, each call copies a slice of frames.
@@ -78,6 +84,9 @@ class ClientPageTable {
   void record_protection(const PageTableWorker::Outcome& outcome);
   /// Unprotecting is what removes the marker that a write-protected entry leaves behind. `run` is not mapped.
   void clear_markers(PageRun run) { change_protection({&run, 1}, 0); }
+  void record_mapped_run(PageRun run);
+  /// As `record_unmap`, but leaves `revocations_` alone.
+  void forget_entries(PageRun run);
   void reclaim_empty_chunks();
   bool can_send_notice() const;
   void send_notice(PageRun run);
@@ -92,6 +101,7 @@ class ClientPageTable {
   Callback block_handler_;
   asio::posix::stream_descriptor userfault_;
   FileDescriptor notice_socket_;
+  RevocationTracker revocations_;
   PageSet mapped_;
   PageSet writable_;   ///< A subset of `mapped_`.
   PageSet unmapping_;  ///< The pages of `begin_unmap` that have not been installed since.

@@ -172,13 +172,17 @@ Result<ipc::Descriptors> ClientSession::register_mapping(const Packet& packet) {
   ipc::Descriptors descriptors = reader_.take_descriptors();
   const auto request = wire::decode<wire::RegisterMappingRequestT>(packet);
   FLOE_RETURN_IF_ERROR(request);
-  if (generation_ == kAnyGeneration || descriptors.size() != 2) {
+  if (generation_ == kAnyGeneration || descriptors.size() < 2 || descriptors.size() > 3) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "RegisterMappingRequest must follow an attach and carry 2 descriptors; the node received {}",
+                      "RegisterMappingRequest must follow an attach and carry 2 or 3 descriptors; the node received {}",
                       descriptors.size());
   }
   FLOE_RETURN_IF_ERROR(check_descriptor_reserve(descriptors[1].get(), DescriptorUse::kMapping));
-  FLOE_RETURN_IF_ERROR(mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1])));
+  Result<std::shared_ptr<ipc::RevocationQueue>> queue =
+      descriptors.size() == 3 ? ipc::map_revocation_queue(descriptors[2]) : std::shared_ptr<ipc::RevocationQueue>();
+  FLOE_RETURN_IF_ERROR(queue);
+  FLOE_RETURN_IF_ERROR(
+      mapping_.add_client(client_, std::move(descriptors[0]), std::move(descriptors[1]), *std::move(queue)));
   return request->accepts_lock ? mapping_.get_client_lock().share_lock() : ipc::Descriptors();
 }
 

@@ -188,7 +188,15 @@ PageTableWorker::Outcome PageTableWorker::execute_call(Channel& channel, const C
     return outcome;
   };
   if (call.request != UFFDIO_WRITEPROTECT) {
-    return execute_ioctl(call.runs.front());
+    Outcome outcome;
+    const auto keep_first_failure = [&outcome](Outcome next) { outcome = outcome.error_number == 0 ? next : outcome; };
+    for (const PageRun run : call.unprotected_runs) {
+      keep_first_failure(make_ioctl(channel.userfault, {.request = UFFDIO_WRITEPROTECT}, run));
+    }
+    for (const PageRun run : call.runs) {
+      keep_first_failure(execute_ioctl(run));
+    }
+    return outcome;
   }
   // ESRCH: no thread of the client remains. ENOENT: the client has replaced its mapping of a page. ENOMEM: a page has
   // no page table, and none can be allocated. Such a page has no entry to protect, but the kernel skips the pages after

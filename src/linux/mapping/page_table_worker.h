@@ -33,12 +33,14 @@ class PageTableWorker {
  public:
   struct Call {
     unsigned long request = 0;  ///< UFFDIO_CONTINUE, UFFDIO_WRITEPROTECT or UFFDIO_POISON.
-    /// One ioctl for each. Only UFFDIO_WRITEPROTECT may have several.
+    /// One ioctl for each. Except for UFFDIO_WRITEPROTECT, the outcome is that of the first failure or of the last.
     absl::InlinedVector<PageRun, 1> runs;
     uint64_t mode = 0;
     /// If the call enters the kernel at or after this time on the lease clock, it fails with EINVAL. Testing the lease
     /// first is not enough, since the node may be stopped between the test and the call.
     std::optional<Duration> lease_expiry;
+    /// For UFFDIO_CONTINUE: runs whose write protection it also removes.
+    std::vector<PageRun> unprotected_runs;
   };
   struct Outcome {
     int error_number = 0;

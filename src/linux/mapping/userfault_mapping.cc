@@ -23,6 +23,8 @@ constexpr Duration kProtectionPollPeriod = 500us;
 
 /// Protecting so many pages takes 1 ms, freeing them 5 ms, and copying them for a hung client 40 ms.
 constexpr uint64_t kSlicePageCount = 8192;
+/// So often all kept frames are freed.
+constexpr Duration kKeptFrameLifetime = 5s;
 constexpr Duration kMaxTurnTime = 2ms;
 
 }  // namespace
@@ -50,6 +52,7 @@ void UserfaultMapping::reset(Generation generation) {
   frames_.reset();
   frames_ = *FrameFile::create(compute_);
   stale_pages_ = {};
+  kept_frames_ = {};
   generation_ = generation;
   lease_->set_expiry({});
   for (const std::shared_ptr<ClientPageTable>& page_table : list_page_tables()) {
@@ -114,6 +117,11 @@ void UserfaultMapping::extend_lease(Duration expiry) {
 
 void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
   const PageRun run = get_covering_run(offset, source.size());
+  if (source.size() == run.get_byte_count()) {
+    kept_frames_.take_frames(run);
+  } else {
+    free_kept_frames(run);
+  }
   clear_stale_frames(run);
   frames_->write(offset, source);
   if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
@@ -135,6 +143,7 @@ Future<> UserfaultMapping::copy_frames(std::vector<PageRun> runs, Buffer destina
 
 void UserfaultMapping::allocate_frames(PageRun run) {
   stale_pages_.erase(run);
+  free_kept_frames(run);
   frames_->allocate(run);
 }
 
@@ -160,9 +169,47 @@ void UserfaultMapping::clear_stale_frames(PageRun run) {
 
 void UserfaultMapping::free_frames(PageRun run) {
   stale_pages_.erase(run);
+  bool is_mapped = false;
+  for (const auto& [client, page_table] : page_tables_) {
+    page_table->apply_revocations();
+    is_mapped = is_mapped || page_table->maps_any_page(run);
+  }
+  if (!is_mapped && kept_frames_.try_keep_frames(run)) {
+    return;
+  }
   frames_->punch_hole(run);
+  kept_frames_.record_freed_frames(run);
   for (const auto& [client, page_table] : page_tables_) {
     page_table->record_unmap(run);
+  }
+}
+
+void UserfaultMapping::free_kept_frames(PageRun run) {
+  for (const PageRun kept_run : kept_frames_.take_frames(run)) {
+    frames_->punch_hole(kept_run);
+  }
+}
+
+void UserfaultMapping::map_runs(std::span<const PageGrant> grants) {
+  absl::btree_map<ClientId, std::vector<PageGrant>> grants_by_client;
+  for (const PageGrant& grant : grants) {
+    clear_stale_frames(grant.run);
+    frames_->complete_operations(grant.run, grant.access);
+    grants_by_client[grant.client].push_back(grant);
+    if (grant.access == Access::kRead && grant.last_phase != 0) {
+      kept_frames_.add_recurring_pages(grant.run);
+    }
+  }
+  for (const auto& [client, client_grants] : grants_by_client) {
+    if (ClientPageTable* page_table = find_page_table(client)) {
+      page_table->map_runs(client_grants);
+    }
+  }
+  if (!kept_frame_timer_.is_pending()) {
+    kept_frame_timer_.start(kKeptFrameLifetime, [this] {
+      free_kept_frames(ipc::kAllPages);
+      kept_frames_.forget_tracked_pages();
+    });
   }
 }
 
@@ -239,7 +286,8 @@ Result<ipc::Descriptors> UserfaultMapping::share_frames(Generation generation) c
   return copies;
 }
 
-Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket) {
+Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket,
+                                      std::shared_ptr<ipc::RevocationQueue> revocation_queue) {
   if (page_tables_.contains(client)) {
     return make_error(ErrorCode::kInvalidArgument, "client {} has already registered a mapping", client);
   }
@@ -250,7 +298,7 @@ Result<> UserfaultMapping::add_client(ClientId client, FileDescriptor userfault,
   FLOE_RETURN_IF_ERROR(worker);
   page_tables_[client] =
       std::make_shared<ClientPageTable>(loop_.get_context(), *lease_, *frames_, client, *std::move(worker),
-                                        std::move(userfault), std::move(notice_socket));
+                                        std::move(userfault), std::move(notice_socket), std::move(revocation_queue));
   page_tables_[client]->set_block_handler(
       [this, page_table = std::weak_ptr(page_tables_[client])] { add_blocked_page_table(page_table.lock()); });
   wait_for_faults(client);
@@ -263,6 +311,7 @@ Future<> UserfaultMapping::remove_client(ClientId client) {
     co_return Ok{};
   }
   const std::shared_ptr<ClientPageTable>& page_table = removed.mapped();
+  kept_frames_.forget_tracked_pages();
   if (page_table->get_writable_count() <= kSlicePageCount) {
     page_table->write_protect(ipc::kAllPages);
     co_return Ok{};

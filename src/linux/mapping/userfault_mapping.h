@@ -8,9 +8,11 @@
 #include "base/page_set.h"
 #include "env/page_mapping.h"
 #include "ipc/frame.h"
+#include "ipc/revocation_queue.h"
 #include "linux/event_loop.h"
 #include "linux/mapping/client_lock.h"
 #include "linux/mapping/frame_file.h"
+#include "linux/mapping/kept_frames.h"
 #include "linux/mapping/mapping_lease.h"
 #include "linux/mapping/page_table_worker.h"
 
@@ -51,6 +53,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void zero_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
+  void map_runs(std::span<const PageGrant> grants) override;
   void write_protect(PageRun run) override;
   Future<> write_protect_gradually(PageRun run) override;
   /// For about 10 ms, until the client discards the poisoned entry, its other accesses to the page raise SIGBUS too.
@@ -71,7 +74,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// `predicate` answers `has_client_hung_up`.
   void set_hangup_predicate(Function<bool(ClientId)> predicate) { hangup_predicate_ = std::move(predicate); }
   /// Serves the faults of `client`, which has mapped the memfd of the current generation.
-  Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket);
+  Result<> add_client(ClientId client, FileDescriptor userfault, FileDescriptor notice_socket,
+                      std::shared_ptr<ipc::RevocationQueue> revocation_queue = nullptr);
   /// Withdraws the write access of `client`, whose process may still run, and forgets it. The result is ready at once
   /// unless it has many writable pages.
   Future<> remove_client(ClientId client);
@@ -93,12 +97,14 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void poll_blocked_page_tables();
   /// Precedes every use of the frames of `run`.
   void clear_stale_frames(PageRun run);
+  void free_kept_frames(PageRun run);
 
   EventLoop& loop_;
   ComputePool& compute_;
   std::unique_ptr<FrameFile> frames_;
   /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
   PageSet stale_pages_;
+  KeptFrames kept_frames_;
   std::unique_ptr<MappingLease> lease_;
   ClientLock client_lock_;
   Generation generation_ = kAnyGeneration;
@@ -116,6 +122,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Condition truncation_completed_;
   TimePoint yield_time_;  ///< When `yield_turn` last let other events run.
   Timer poll_timer_{loop_};
+  Timer kept_frame_timer_{loop_};
 };
 
 }  // namespace floe

@@ -1,0 +1,32 @@
+# Halos in place
+
+**Problem.** A layered model with 300 pieces a halo ran at a third of the speed of MPI, and with 50 substeps at 0.07. A page was predicted only at
+equal intervals of at most 64 phases ([H397](bugs/H397-prediction-above-32-barriers.md)). Each piece also cost three hand-offs to the thread that makes a client's
+ioctls, a hole punch and a new frame.
+
+## Predicting any cycle
+
+The surface pages of a split-explicit step come every 2 phases, and once after 3. Its other pages come every 102.
+
+| Option | Result |
+|---|---|
+| A higher limit on the period | Predicts the second kind, and learns the first anew in every step. |
+| Number the phases by their position in the step | Fails for an inner loop whose length varies, and for a cycle of several steps. |
+| Observe two whole cycles with no prediction | A correct prediction causes no fault, so only this sees the true sequence. It costs 2,000 slow steps for a diagnostic in every thousandth. |
+| **Continue as after the longest earlier match, and correct the record** | Chosen. Predicted copies enter the sequence. A fault right after a release joins two copies, and a write right after a push removes one. |
+
+A needless push that causes no error stays in the cycle. If it is the one that is left unmapped as a check, a part of the cycle is learned again: in fewer
+than 10 of 300 random cycles. Growing the checks' distance fourfold was tried, and wasted 238 pushes after 100 useful ones.
+
+Ownership is requested at a task's first fault in a phase, for all pages that are due in it. The end of the previous phase would be too early, since the last writer may
+still be in it. A page that two nodes write in one phase is not predicted: no order of the two is known, and each must have it once. So rows that are no multiple of a page stay slow.
+
+## Page tables
+
+The node can remove a client's entry only by freeing the frame. So the task now unmaps and protects its own halos, from a queue in shared memory, and confirms it.
+[An earlier entry](neighbor-synchronization.md#what-remains) rejected that because the node cannot verify it. But it already relies on libfloe for the lease and for discards. Only revocations are
+delegated, never grants: a task that is stopped and serves a request late loses access, and gains none.
+
+- A confirmation counts only if the node has not touched that entry since the request.
+- A client that has disconnected may still map a page, unknown to the node. So a frame is kept only if it has been freed once since the last client left.
+- Released runs no longer share a hole punch across the gaps between them, since they usually need none.
