@@ -11,7 +11,7 @@ namespace floe {
 namespace {
 
 /// Bounds the exit of a process whose threads never stop writing.
-constexpr uint32_t kMaxTimeoutCount = 6;
+constexpr uint32_t kMaxTimeoutCount = 30;
 
 /// No exit closes a `gzFile`, so a program that takes FLOE_STOPPED for an error leaves its file unfinished.
 bool is_gzip_file(const std::string& path) { return path.ends_with(".gz"); }
@@ -190,16 +190,20 @@ void LocalTask::record_flush(wire::ReportFlushedFilesRequestT report) {
   }
 }
 
-void LocalTask::start_kill_timer() {
-  kill_timer_.start(closing_files_.paths.empty() ? kExitTimeout : kFileClosingTimeout,
-                    [this, write_count = process_->get_file_write_count()] {
-                      if (!closing_files_.paths.empty() && process_->get_file_write_count() != write_count &&
-                          ++timeout_count_ < kMaxTimeoutCount) {
-                        return start_kill_timer();
-                      }
-                      count_probe<"jobs.retired_process_killed">();
-                      process_->kill();
-                    });
+// A process that has closed its files may linger, as one does whose thread outlives floe_run_task.
+void LocalTask::start_kill_timer(Duration idle_time) {
+  kill_timer_.start(kExitTimeout, [this, idle_time, write_count = process_->get_file_write_count()] {
+    const Duration new_idle_time =
+        process_->get_file_write_count() == write_count ? idle_time + kExitTimeout : Duration();
+    if (new_idle_time > Duration() && !has_open_dataset() && process_->list_open_files({}).paths.empty()) {
+      closing_files_ = {};
+    }
+    if (!closing_files_.paths.empty() && new_idle_time < kFileClosingTimeout && ++timeout_count_ < kMaxTimeoutCount) {
+      return start_kill_timer(new_idle_time);
+    }
+    count_probe<"jobs.retired_process_killed">();
+    process_->kill();
+  });
 }
 
 void LocalTask::retire_process(bool must_kill) {

@@ -95,7 +95,8 @@ class LocalTask {
   void mark_joined();
   void mark_done();
   bool has_open_dataset() const;
-  void start_kill_timer();
+  /// `idle_time` has passed since the last write to a file.
+  void start_kill_timer(Duration idle_time = {});
   void report_file_events();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);

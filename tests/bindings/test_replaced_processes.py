@@ -125,6 +125,20 @@ def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jo
     assert cluster.run_json("checkpoint", exit_code=None)["result"] == "completed"
 
 
+def test_cut_does_not_name_the_closed_file_of_a_lingering_process(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import gzip, threading
+        log = gzip.open("log.gz", "at")
+        run_task, client.run_task = client.run_task, lambda step: (run_task(step), log.close())
+    """
+    step = "threading.active_count() > 1 or threading.Thread(target=time.sleep, args=[1000]).start()"
+    jobs.start_job("job", "--tasks=1", setup=setup, step=f"print(task.step_index, file=log); {step}")
+    assert cluster.run_json("freeze")["unsynced_files"] == []
+    step_count = cluster.get_job("job")["step_index"]
+    assert gzip.decompress((jobs.directory / "log.gz").read_bytes()).split() == [b"%d" % i for i in range(step_count)]
+
+
 def test_flush_releases_no_lock(cluster, jobs):
     cluster.create(1)
     setup = "import fcntl, netCDF4; dataset = netCDF4.Dataset('history', 'w'); log = open('log', 'a')\n"
