@@ -14,7 +14,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 
 | Area | What was seen |
 |---|---|
-| Detach | The prediction of `DetachPredictionTest/6` was 2.05 times the time on one build, so that test flips with small shifts of timing. |
 | Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |

@@ -38,7 +38,8 @@ New checks that were relaxed after they had failed:
 | The simulator's file of the ring job | It is drawn only if three exits fit in the deadline. | It hides a regression: with a slow exit every requested checkpoint fails. The manual states the limit, but no test is expected to fail for it. |
 | | The simulator accepts a job that a cut has paused with an unclosed file, and resumes it. A file that is only named must now have every record. | Stricter for named files. But it does not check that the freeze had no time for the exit, so a needless pause passes. |
 | `BoundaryOracle` | It allows one heartbeat period, and half of a UPS's runtime. | Justified by the age of the reports, and by a deadline that no record shows. It cannot check a freeze of under two heartbeat periods. |
-| | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. No run shows that it still fails without the fix of L373 or L374. |
+| | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. It still fails three cases of `AlarmRuleTest` without the fix of L373, and one without that of L374. |
+| `DetachPredictionTest` | It runs four seeds. Each must be within the prediction, but only the slowest within half of it. | Stricter for the bound, weaker for its tightness. On ten seeds case 6 took 8.1 to 12.4 s, since the writer's choice of groups decides how many parities one holder computes. The prediction of 20.3 s must cover the worst choice. |
 | The fixture with a hand-over image | It expects its detached node to stay detached. | Justified: the detach had completed, and the check of the data is unchanged. |
 | The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. A node that reaches only the leader is now drawn on purpose ([L431](bugs/L431-node-reaches-one-peer.md)). |
 | The simulator's copied nodes | Beside a lost disk, only expendable nodes are copied. | Justified: the other cases wait for `--without`, as documented. |

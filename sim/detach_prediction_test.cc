@@ -11,9 +11,13 @@ struct DetachLoad {
   uint64_t link_rate = 0;
 };
 
-class DetachPredictionTest : public ScriptedCluster, public testing::WithParamInterface<DetachLoad> {};
+class DetachPredictionTest : public ScriptedCluster, public testing::WithParamInterface<DetachLoad> {
+ protected:
+  /// Returns the predicted time of the detach, divided by its real time.
+  double measure_ratio();
+};
 
-TEST_P(DetachPredictionTest, CountsTheReadsOfWholeStripes) {
+double DetachPredictionTest::measure_ratio() {
   const DetachLoad& load = GetParam();
   options.node_count = load.node_count;
   options.world.disk.bytes_per_second = load.disk_rate;
@@ -32,8 +36,18 @@ TEST_P(DetachPredictionTest, CountsTheReadsOfWholeStripes) {
   const TimePoint start_time = cluster->get_scheduler().now();
   expect_detached(cluster_operator->detach(request));
   const double seconds = to_seconds(cluster->get_scheduler().now() - start_time);
-  EXPECT_GE(predicted_seconds, seconds);
-  EXPECT_LE(predicted_seconds, 2 * seconds);
+  return predicted_seconds / seconds;
+}
+
+// The groups that the writer happens to choose decide how many parities one holder computes, and so change the real
+// time by a factor of 1.5. The prediction must cover every choice, and be near the slowest.
+TEST_P(DetachPredictionTest, CountsTheReadsOfWholeStripes) {
+  std::vector<double> ratios;
+  for (options.world.seed = 1; options.world.seed <= 4; ++options.world.seed) {
+    ratios.push_back(measure_ratio());
+  }
+  EXPECT_GE(std::ranges::min(ratios), 1);
+  EXPECT_LE(std::ranges::min(ratios), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, DetachPredictionTest,

@@ -61,6 +61,38 @@ INSTANTIATE_TEST_SUITE_P(
                     Load{16, 1, 1 * kMegabyte, 8 * kMegabyte, 5000}, Load{20, 20, 1 * kMegabyte, 8 * kMegabyte, 10000},
                     Load{40, 1, 1 * kMegabyte, 25 * kMegabyte, 14000}));
 
+/// The parameters are whether the pages compress, and the pages of the second cut. The first has 4,000.
+class ExpectedFreezeTest : public FreezePredictionTest,
+                           public testing::WithParamInterface<std::tuple<bool, uint64_t>> {};
+INSTANTIATE_TEST_SUITE_P(, ExpectedFreezeTest, testing::Combine(testing::Bool(), testing::Values(2000, 4000, 12000)));
+
+TEST_P(ExpectedFreezeTest, FollowsTheLastLargeCutAcrossAChangeOfLeader) {
+  const auto [is_compressed, page_count] = GetParam();
+  options.node.deadline = 4min;
+  options.node.is_compression_enabled = is_compressed;
+  options.world.disk.bytes_per_second = kMegabyte;
+  options.world.disk.sync_latency = 2ms;
+  start_cluster();
+  cluster_operator->set_entry_node(kNode3);
+  store_pages(kNode3, {first_page, 4000}, 1);
+  expect_completed(start_cut());
+  expect_completed(start_cut());
+  cluster->pause(kNode0);
+  ASSERT_TRUE(wait_until([this] { return cluster->get_record().leader != kNode0; }));
+  cluster->resume(kNode0);
+  run_for(3s);
+  store_pages(kNode3, {first_page, page_count}, 2);
+  run_for(300ms);
+
+  const auto status = call<wire::StatusReplyT>(wire::StatusRequestT{});
+  const double seconds = wait_for(start_cut(wire::CutKind::kFreeze)).seconds;
+
+  EXPECT_GE(status.expected_freeze_seconds, seconds);
+  EXPECT_LE(status.expected_freeze_seconds, 2 * seconds);
+  EXPECT_LE(status.expected_freeze_seconds, status.predicted_freeze_seconds);
+  EXPECT_EQ(status.predicted_freeze_seconds > 4 * seconds, is_compressed);
+}
+
 TEST_F(FreezePredictionTest, RecoversFromLowStartUpProbesBeforeTheFirstFreeze) {
   options.node_count = 12;
   options.world.disk.bytes_per_second = kMegabyte;

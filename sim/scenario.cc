@@ -175,6 +175,8 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
                       .start_duration = draw_one_of<Duration>(random, {0s, 700ms}),
                       .invalid_save_probability = draw_one_of(random, {0.0, 0.2}),
                       .exits_at_save = draw_chance(random, 0.3)};
+  cluster.node.is_cut_cache_enabled = draw_chance(random, 0.5);
+  cluster.node.min_cached_size = 0;
   return scenario;
 }
 

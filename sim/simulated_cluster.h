@@ -21,8 +21,8 @@ struct ClusterOptions {
   WorldOptions world{.network = {.requires_addresses = true}};
   /// The template of every node's options. `id`, `address`, `cluster_id` and `seeds` are filled in.
   /// Simulated clients write a few words of a page, so only without compression do pages load the disks as real ones
-  /// do.
-  NodeOptions node{.is_compression_enabled = false};
+  /// do. Without the cache, each load reads the disks.
+  NodeOptions node{.is_compression_enabled = false, .is_cut_cache_enabled = false};
   /// A CheckedCluster then uses the GroupOracle.
   bool has_groups = false;
 };

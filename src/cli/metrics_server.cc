@@ -53,7 +53,9 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
          format_metric("last_cut", "The cut that a power-on would restore, or 0.", status.last_cut) +
          format_metric("unsaved_seconds", "The work that a crash would lose.", power.unsaved_seconds) +
          format_metric("dirty_bytes", "Bytes with no durable copy.", status.dirty_bytes) +
-         format_metric("predicted_freeze_seconds", "The time of a freeze now.", status.predicted_freeze_seconds) +
+         format_metric("predicted_freeze_seconds", "The upper bound of the time of a freeze now.",
+                       status.predicted_freeze_seconds) +
+         format_metric("expected_freeze_seconds", "The likely time of a freeze now.", status.expected_freeze_seconds) +
          format_metric("deadline_seconds", "The time that the power would last.", status.deadline_seconds) +
          format_metric("write_stall_seconds_total", "Time that writers stalled.", status.write_stall_seconds) +
          format_family("ups_on_battery", "1 during an outage.", power.ups, &wire::UpsReportT::is_on_battery) +

@@ -154,8 +154,13 @@ std::string format_summary(const wire::StatusReplyT& status) {
     return risk.empty() ? "SAFE: restoring; no write is admitted yet, so an outage or a crash would lose nothing\n"
                         : fmt::format("{}: {}\n", unsafe_verdict, risk);
   }
+  // The two times are shown only if they differ in the digits that are printed.
+  const bool is_expected_lower =
+      status.expected_freeze_seconds > 0 && status.expected_freeze_seconds + 0.1 <= status.predicted_freeze_seconds;
   const std::string times =
-      fmt::format("{:.1f} s, of {:.0f} s available", status.predicted_freeze_seconds, status.deadline_seconds);
+      fmt::format("{:.1f} s{}, of {:.0f} s available", status.predicted_freeze_seconds,
+                  is_expected_lower ? fmt::format(" at most (about {:.1f} s)", status.expected_freeze_seconds) : "",
+                  status.deadline_seconds);
   if (risk.empty()) {
     return fmt::format(
         "{} in {}; {}\n",

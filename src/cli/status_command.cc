@@ -263,6 +263,7 @@ Json convert_to_json(const wire::StatusReplyT& status) {
       {"deadline_seconds", status.deadline_seconds},
       {"dirty_bytes", status.dirty_bytes},
       {"predicted_freeze_seconds", status.predicted_freeze_seconds},
+      {"expected_freeze_seconds", status.expected_freeze_seconds},
       {"predicted_degraded_freeze_seconds", status.predicted_degraded_freeze_seconds},
       {"write_stall_seconds", status.write_stall_seconds},
       {"throttle", status.throttle ? convert_throttle_to_json(*status.throttle) : Json()},

@@ -18,6 +18,8 @@ constexpr uint64_t kMaxExtraWindowCount = 112;
 constexpr Duration kMaxReadAheadLatency = 50ms;
 /// A full stripe is sized by the rates of the link and the disks, so this many load well within the timeout of a read.
 constexpr uint64_t kMaxReadAheadStripeCount = 128;
+/// Keeps the disks of a set busy if all its nodes preload, and delays a fault by only a few stripes.
+constexpr uint64_t kPreloadStripeCount = 8;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
 constexpr uint64_t kMinAscendingMissCount = 8;
 constexpr uint64_t kMaxMissDistance = 32;
@@ -102,6 +104,24 @@ void PageLoader::read_ahead(PageRun window) {
   } else if (window.count >= kMinReadAheadWindow) {
     load_ahead(window.end(), window.count);
   }
+}
+
+Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
+  for (PageRun rest = kWholeSpace; rest.count > 0;) {
+    co_await pages_.yield_turn();
+    while (loading_count_ >= kPreloadStripeCount * store_.get_stripe_capacity()) {
+      co_await load_ended_.wait();
+    }
+    const uint64_t spare_count = pages_.frames.get_available();
+    if (!may_continue() || spare_count <= pages_.frames.get_limit() / 4) {
+      break;
+    }
+    count_probe<"coherence.preload">();
+    const PageRun slice = pages_.table.find_slice(rest, store_.get_stripe_capacity());
+    rest = {slice.end(), rest.count - slice.count};
+    load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount), spare_count / 2);
+  }
+  co_return Ok{};
 }
 
 void PageLoader::adapt_read_ahead(uint64_t page_count, Duration latency) {
@@ -201,6 +221,7 @@ Future<> PageLoader::read_extents(std::vector<wire::OwnedExtent> extents) {
     data = co_await store_.read_pages(first, page_count).as_result();
   }
   loading_count_ -= extent_page_count;
+  load_ended_.notify_all();
   const bool is_lost = is_failure_final();
   if (is_lost && damaged_stripes_.insert(first.stripe()).second) {
     spdlog::error("pages among {} to {} are unreadable: {}", extents.front().first_page(),

@@ -24,6 +24,9 @@ class PageLoader : public AsyncScope {
   Blocker load(PageRun window);
   /// Starts to load the stored pages beyond a long `window`, which signals a sequential scan.
   void read_ahead(PageRun window);
+  /// Loads all owned pages, a few stripes at a time and only while few other loads are open. It ends early once the
+  /// frames near their limit, or `may_continue` returns false.
+  Future<> preload_pages(Function<bool()> may_continue);
   /// Puts the load that `page` awaits, if any, before the read-ahead. Another node's fault would otherwise wait for
   /// the whole scan that is reading ahead to this page.
   void expedite_load(PageIndex page);
@@ -55,6 +58,7 @@ class PageLoader : public AsyncScope {
   std::deque<PageIndex> recent_misses_{0};
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t loading_count_ = 0;  ///< The pages of the open reads.
+  Condition load_ended_;
   std::optional<TimePoint> last_read_time_;
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.

@@ -56,6 +56,8 @@ class Space : public AsyncScope {
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
   /// Whether an access waits for a page or an acknowledgement from another node.
   bool is_awaiting_peers() const { return requester_.get_awaited_page_count() > 0 || owner_.has_open_invalidations(); }
+  /// See PageLoader::preload_pages.
+  Future<> preload_pages(Function<bool()> may_continue) { return loader_.preload_pages(std::move(may_continue)); }
   bool is_loading_pages() const { return loader_.is_loading(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }

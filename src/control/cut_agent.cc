@@ -197,6 +197,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
   wire::OwnershipSummaryT summary = make_summary(owned, directory);
   for (size_t index = 0; is_cut && index < groups.size(); ++index) {
     const std::string& name = request.groups[index]->name;
+    groups[index].name = name;
     groups[index].jobs = participant_.get_jobs().capture_jobs(participant_.get_max_output_bytes(), {name});
     groups[index].keeps_changing = participant_.get_write_recorder().handle_capture(name);
     summary.has_unheld_job |= groups[index].jobs.has_unheld_job;
@@ -252,7 +253,13 @@ Future<wire::FlushedGroupT> CutAgent::flush_group(GroupCapture group, std::vecto
   wire::ManifestT manifest{
       .owned = std::move(extents), .directory = std::move(group.directory), .jobs = {snapshot.begin(), snapshot.end()}};
   if (manifest != wire::ManifestT()) {
-    wire::BlobT blob = co_await write_manifest(participant_.get_store(), std::move(manifest));
+    StripeObserver pin_stripes;
+    if (group.name && participant_.get_cache().get_size() > 0) {
+      pin_stripes = [&cache = participant_.get_cache(), name = *group.name](std::vector<wire::Location> stripes) {
+        cache.pin_stripes(name, std::move(stripes));
+      };
+    }
+    wire::BlobT blob = co_await write_manifest(participant_.get_store(), std::move(manifest), std::move(pin_stripes));
     reply.manifest = std::make_unique<wire::BlobT>(std::move(blob));
   }
   co_return std::move(reply);

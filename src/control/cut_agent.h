@@ -16,6 +16,8 @@ class CutAgent : public AsyncScope {
  private:
   /// What a capture has taken of one group, besides its pages.
   struct GroupCapture {
+    /// None for an image.
+    std::optional<std::string> name;
     std::vector<wire::PageRange> ranges;
     std::vector<wire::DirectoryExtent> directory;
     JobCapture jobs;

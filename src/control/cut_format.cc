@@ -98,20 +98,26 @@ Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT ref
   co_return co_await store.get_compute().run_if_large<wire::ManifestT>(bytes->size(), std::move(decode));
 }
 
-Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest) {
+Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest, StripeObserver observer) {
   struct Encoding {
     Buffer bytes;
     bool is_packed = false;
+    std::vector<wire::Location> stripes;
   };
   const size_t size = std::span(manifest.owned).size_bytes() + std::span(manifest.directory).size_bytes();
-  Function<Result<Encoding>()> encode = [manifest = std::move(manifest)]() mutable -> Result<Encoding> {
+  const bool must_list = observer != nullptr;
+  Function<Result<Encoding>()> encode = [manifest = std::move(manifest), must_list]() mutable -> Result<Encoding> {
+    std::vector<wire::Location> stripes = must_list ? list_stripes(manifest.owned) : std::vector<wire::Location>();
     const bool must_pack = is_fragmented(manifest);
     if (must_pack) {
       pack_extents(manifest);
     }
-    return Encoding{wire::serialize(manifest), must_pack};
+    return Encoding{wire::serialize(manifest), must_pack, std::move(stripes)};
   };
   Encoding encoding = co_await store.get_compute().run_if_large<Encoding>(size, std::move(encode));
+  if (must_list) {
+    observer(std::move(encoding.stripes));
+  }
   if (encoding.is_packed) {
     count_probe<"control.manifest_packed">();
   }

@@ -26,6 +26,8 @@ using ExtentFilter = Function<bool(const wire::OwnedExtent&)>;
 Future<wire::ManifestT> read_manifest(Store& store, wire::ManifestReferenceT reference,
                                       ExtentFilter is_selected = nullptr);
 /// Packs the extents if they are fragmented.
-Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest);
+using StripeObserver = Function<void(std::vector<wire::Location>)>;
+/// `observer`, if any, gets the stripes that `manifest` names.
+Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest, StripeObserver observer = nullptr);
 
 }  // namespace floe

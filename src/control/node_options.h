@@ -42,6 +42,10 @@ struct NodeOptions {
   bool is_battery = false;
   bool is_prediction_enabled = true;  ///< Whether BarrierPredictor learns from the tasks on this node.
   bool is_compression_enabled = true;
+  /// Keeps the last cut's stripes in spare memory. See StripeCache.
+  bool is_cut_cache_enabled = true;
+  /// A node that owns fewer bytes caches nothing, since its disks reload them at once.
+  uint64_t min_cached_size = uint64_t{32} << 20;
   uint64_t memory_limit = 0;  ///< Bytes of page frames. 0: unlimited.
   uint64_t disk_size = 0;     ///< Bytes of the store's files. 0: limited by the file system only.
 

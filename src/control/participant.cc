@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/cut_cache_policy.h"
 #include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/node_survey.h"
@@ -55,14 +56,15 @@ size_t count_jobs_with_file(const wire::StoredCutT& cut, uint64_t path_hash) {
 }  // namespace
 
 Participant::Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
-                         wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
-                         Function<Future<>(const std::string& group)> request_checkpoint)
+                         wire::ClientDispatcher& clients, FragmentStorage& storage, StripeCache& cache,
+                         Replica& replica, Function<Future<>(const std::string& group)> request_checkpoint)
     : options_(options),
       clock_(router.get_clock()),
       task_files_(environment.task_files),
       mapping_(environment.mapping),
       network_(environment.network),
       storage_(storage),
+      cache_(cache),
       replica_(replica),
       request_checkpoint_(std::move(request_checkpoint)),
       generation_(replica.get_record().generation),
@@ -94,6 +96,12 @@ Participant::Participant(const Environment& environment, const NodeOptions& opti
       [this](uint64_t job_id, PageIndex page) { return !is_halting_ && write_recorder_.may_job_write(job_id, page); });
   store_.set_epoch(directive_.epoch);
   store_.set_compression_enabled(options.is_compression_enabled);
+  if (options.is_cut_cache_enabled) {
+    store_.set_cache(cache_, [this] {
+      update_cache_capacity();
+      return get_cache_admission(directive_);
+    });
+  }
   if (options.memory_limit != 0) {
     store_.set_buffer_limit(get_store_buffer_size(options.memory_limit));
   }
@@ -221,6 +229,13 @@ void Participant::handle_client_closed(ClientId client) {
   groups_.remove_client(client);
 }
 
+// During a restore or a rollback, the node does not own the pages that it is about to reload.
+void Participant::update_cache_capacity() {
+  if (get_stop_level(directive_) < StopLevel::kAllStopped) {
+    cache_.set_capacity(get_cache_capacity(space_, options_));
+  }
+}
+
 void Participant::update_output_limit(Duration deadline) {
   constexpr double kDeadlineFraction = 0.1;
   constexpr double kDiskFraction = 1.0 / 16;
@@ -254,6 +269,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
     const bool has_own_deadline = deadline < from_seconds(heartbeat.deadline_seconds);
     flush_time = std::min(from_seconds(heartbeat.flush_seconds), has_own_deadline ? flush_time : kForever);
   }
+  update_cache_capacity();
   update_output_limit(deadline);
   credit_.apply_grant(heartbeat, has_measured_link_ ? flush_time : 0s,
                       std::min(max_output_bytes_, jobs_.sum_output_bytes()));
@@ -311,6 +327,9 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   const wire::DirectiveT previous = std::exchange(directive_, std::move(directive));
   if (previous.sequence == 0) {
     lease_.run().detach();
+    if (should_preload_pages(replica_.get_record(), space_, options_)) {
+      space_.preload_pages([this] { return !directive_.is_freezing; }).detach();
+    }
   }
   write_recorder_.set_cut_epoch(directive_.cut_epoch);
   space_.get_directory().set_suspected_nodes(directive_.suspected_nodes);

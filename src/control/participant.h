@@ -19,7 +19,7 @@ class Participant : public AsyncScope, private JobCluster {
  public:
   /// `request_checkpoint` asks the leader for one.
   Participant(const Environment& environment, const NodeOptions& options, wire::Router& router,
-              wire::ClientDispatcher& clients, FragmentStorage& storage, Replica& replica,
+              wire::ClientDispatcher& clients, FragmentStorage& storage, StripeCache& cache, Replica& replica,
               Function<Future<>(const std::string& group)> request_checkpoint);
   ~Participant() override;
 
@@ -29,6 +29,7 @@ class Participant : public AsyncScope, private JobCluster {
   bool has_lease() const { return mapping_.has_lease(); }
   const wire::DirectiveT& get_directive() const { return directive_; }
   Store& get_store() { return store_; }
+  StripeCache& get_cache() { return cache_; }
   Space& get_space() { return space_; }
   JobService& get_jobs() { return jobs_; }
   const LocalGroups& get_groups() const { return groups_; }
@@ -63,6 +64,7 @@ class Participant : public AsyncScope, private JobCluster {
   uint64_t get_max_output_bytes();
 
  private:
+  void update_cache_capacity();
   void update_output_limit(Duration deadline);
   NodeId get_job_home(const std::string& name) const override;
   const wire::JobLocationT* find_job_location(const std::string& name) const override;
@@ -112,6 +114,7 @@ class Participant : public AsyncScope, private JobCluster {
   PageMapping& mapping_;
   Network& network_;
   FragmentStorage& storage_;
+  StripeCache& cache_;
   Replica& replica_;
   Function<Future<>(const std::string& group)> request_checkpoint_;
   Generation generation_;

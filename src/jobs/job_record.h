@@ -14,7 +14,7 @@ namespace floe {
 inline constexpr const char* kCancelledReason = "cancelled";
 
 inline constexpr size_t kMaxJobNameSize = 64;
-inline constexpr uint32_t kMaxTaskCount = 16384;
+inline constexpr uint32_t kMaxTaskCount = 65536;
 /// Applies when a job is created. A job keeps running if detaches leave it fewer nodes.
 inline constexpr uint32_t kMaxTasksPerNode = 256;
 /// The program, arguments, environment and directory together.

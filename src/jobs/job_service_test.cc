@@ -186,7 +186,7 @@ TEST_F(JobServiceTest, InvalidRequestsAreRefused) {
       {[](Request& request) { request.name = ""; }, "job name"},
       {[](Request& request) { request.name = "a b"; }, "'a b'"},
       {[](Request& request) { request.task_count = 0; }, "task count 0"},
-      {[](Request& request) { request.task_count = kMaxTaskCount + 1; }, "16384"},
+      {[](Request& request) { request.task_count = kMaxTaskCount + 1; }, "65536"},
       {[](Request& request) { request.task_count = 4 * kMaxTasksPerNode + 1; }, "256 tasks a node"},
       {[](Request& request) { request.nodes.assign(2, to_node_id(1)); }, "node 1 is named twice"},
       {[](Request& request) { request.nodes = {to_node_id(4)}; }, "node 4 cannot host"},

@@ -221,6 +221,10 @@ Duration predict_fixed_flush_time(const LeaderContext& context) {
   return predict_flush_time(context, nullptr, {}, get_cluster_drain_rate(context));
 }
 
+Duration predict_flush_time_of(const LeaderContext& context, const PageCounts& page_counts) {
+  return predict_flush_time(context, nullptr, page_counts, get_cluster_drain_rate(context));
+}
+
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit) {
   return kRequestTime + predict_boundary_wait(context) + predict_flush_time(context, added_credit);
 }

@@ -67,6 +67,8 @@ Duration predict_flush_time(const LeaderContext& context, const PageCounts& adde
 Duration predict_present_flush_time(const LeaderContext& context);
 /// The part of that time which remains with no dirty page: the manifests, the latency of the disks, and the commits.
 Duration predict_fixed_flush_time(const LeaderContext& context);
+/// The same as `predict_flush_time`, for exactly `page_counts`.
+Duration predict_flush_time_of(const LeaderContext& context, const PageCounts& page_counts);
 /// The time for the forecast pages from the request of a freeze, which first waits for a step boundary.
 Duration predict_freeze_time(const LeaderContext& context, const PageCounts& added_credit);
 /// The same if the two fastest holders of each set fail at the alarm, without the time to detect that.

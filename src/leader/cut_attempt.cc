@@ -16,6 +16,7 @@
 #include "leader/capacity.h"
 #include "leader/cut_reader.h"
 #include "leader/drop_policy.h"
+#include "leader/flush_calibration.h"
 #include "leader/retention.h"
 #include "leader/unsynced_files.h"
 #include "store/placement.h"
@@ -166,6 +167,7 @@ Future<> CutAttempt::supervise_freeze() {
 void CutAttempt::update_early_flush() {
   is_flushing_early_ = true;
   if (epoch_ == 0) {
+    early_flush_time_ = early_flush_time_.value_or(context_.clock.now());
     const bool are_writes_needed = has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state());
     stops_.set_early_flush(are_writes_needed && !(is_awaiting_jobs_ && get_time_until_last_safe_moment() <= 0s)
                                ? EarlyFlush::kWithWritesRunning
@@ -531,6 +533,7 @@ Future<SavedCut> CutAttempt::flush(Roots roots, Duration file_sync_timeout) {
                            replies[index].groups.size(), roots.size());
     }
     flushed_bytes_ += replies[index].flushed_bytes;
+    flushed_counts_[nodes_[index]] = count_pages(replies[index].flushed_bytes);
     if (replies[index].has_damaged_fragments) {
       cut.damaged_nodes.push_back(nodes_[index]);
     }
@@ -558,6 +561,14 @@ Future<SavedCut> CutAttempt::flush(Roots roots, Duration file_sync_timeout) {
   co_return std::move(cut);
 }
 
+// A long early flush may have idled or written pages twice.
+wire::FlushSample CutAttempt::measure_flush() const {
+  const Duration stopped_time = context_.clock.now() - stops_.get_stop_time();
+  const Duration flush_time = context_.clock.now() - early_flush_time_.value_or(stops_.get_stop_time());
+  return 4 * flush_time > 5 * stopped_time ? context_.get_record().flush_sample
+                                           : update_flush_sample(context_, flushed_counts_, flush_time);
+}
+
 Future<> CutAttempt::commit(SavedCut cut) {
   if (get_remaining_time() <= 0s) {
     co_return make_error(ErrorCode::kTimeout, "the deadline has passed");
@@ -568,7 +579,8 @@ Future<> CutAttempt::commit(SavedCut cut) {
   begin_phase("committing");
   has_begun_commit_ = true;
   count_probe<"control.commit_begun">();
-  RecordWriter::Mutation complete_cut = [cut = std::move(cut)](ClusterRecord& record) {
+  RecordWriter::Mutation complete_cut = [cut = std::move(cut), sample = measure_flush()](ClusterRecord& record) {
+    record.flush_sample = sample;
     return commit_cut(record, cut);
   };
   co_await context_.broadcaster.commit_and_publish(std::move(complete_cut));

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "leader/capacity.h"
 #include "leader/checkpoint_hold.h"
 #include "leader/cut_commit.h"
 #include "store/store.h"
@@ -104,6 +105,7 @@ class CutAttempt : public AsyncScope {
   Roots make_roots() const;
   /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
   Future<SavedCut> flush(Roots roots, Duration file_sync_timeout);
+  wire::FlushSample measure_flush() const;
   Future<> commit(SavedCut cut);
 
   const LeaderContext& context_;
@@ -123,6 +125,8 @@ class CutAttempt : public AsyncScope {
   std::vector<std::string> omitted_groups_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
+  PageCounts flushed_counts_;
+  std::optional<TimePoint> early_flush_time_;
   std::string_view phase_;
   OperationPriority priority_ = OperationPriority::kRoutine;
   /// An image neither holds jobs nor ends the hold of a cut.

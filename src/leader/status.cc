@@ -9,6 +9,7 @@
 #include "jobs/append_file_record.h"
 #include "leader/cut_reader.h"
 #include "leader/disk_health.h"
+#include "leader/flush_calibration.h"
 #include "leader/holder_disks.h"
 #include "leader/power_supervisor.h"
 #include "leader/retention.h"
@@ -172,6 +173,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
   }
   if (context.get_record().mode == wire::Mode::kRunning) {
     status.predicted_freeze_seconds = to_seconds(predict_freeze_time(context, added_credit));
+    status.expected_freeze_seconds = to_seconds(estimate_freeze_time(context));
     status.predicted_degraded_freeze_seconds = to_seconds(predict_degraded_freeze_time(context, added_credit));
     status.throttle = find_throttle(context);
     status.space_risk = describe_space_risk(context);

@@ -49,6 +49,7 @@ class Node::Components : public AsyncScope {
         router_(options_.id, environment.clock, environment.network, environment.random),
         tree_(router_, environment.random),
         storage_(environment.clock, environment.disk, options_.disk_size),
+        stripe_cache_(environment.compute),
         replica_(router_, environment.random, storage_.get_disk(), environment.creation_token, seeds_, options_,
                  [this] { handle_record_change(); }),
         ensembles_(router_, environment.random, environment.metadata, replica_),
@@ -172,8 +173,8 @@ class Node::Components : public AsyncScope {
  private:
   struct GenerationComponents {
     explicit GenerationComponents(Components& node)
-        : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.replica_,
-                      [&node](const std::string& group) { return node.request_checkpoint(group); }),
+        : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.stripe_cache_,
+                      node.replica_, [&node](const std::string& group) { return node.request_checkpoint(group); }),
           files(node.environment_.clock, node.environment_.task_files),
           cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
           maintenance(node.router_, participant, files),
@@ -307,11 +308,16 @@ class Node::Components : public AsyncScope {
         leader_client_.handle_drop();
       }
       generation_.reset();
+      // The stripe ids of another lineage may equal the cached ones.
+      if (!is_participant || get_lineage(record).id() != generation_lineage_id_) {
+        stripe_cache_.set_capacity(0);
+      }
       router_.set_lineage_id(wire::kAnyLineage);
     }
     if (is_participant) {
       if (!generation_) {
-        router_.set_lineage_id(get_lineage(record).id());
+        generation_lineage_id_ = get_lineage(record).id();
+        router_.set_lineage_id(generation_lineage_id_);
         standby_holder_.reset();
         generation_ = std::make_unique<GenerationComponents>(*this);
         apply_halt_permit();
@@ -420,6 +426,8 @@ class Node::Components : public AsyncScope {
   wire::FanoutTree tree_;
   wire::ClientDispatcher clients_;
   FragmentStorage storage_;
+  StripeCache stripe_cache_;
+  uint64_t generation_lineage_id_ = 0;
   Replica replica_;
   EnsembleHost ensembles_;
   Bootstrap bootstrap_;

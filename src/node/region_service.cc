@@ -257,7 +257,7 @@ Future<wire::WithPayload<wire::AcknowledgementT>> RegionService::read_export_blo
        extent != opened.extents.end() && extent->first_page() < range.end(); ++extent) {
     const PageIndex first = std::max(range.first, extent->first_page());
     const auto page_count = static_cast<uint32_t>(std::min(range.end(), get_end(*extent)) - first);
-    reads.emplace_back(first, participant_.get_store().read_pages(
+    reads.emplace_back(first, participant_.get_store().read_pages_from_disks(
                                   advance_location(extent->location(), first - extent->first_page()), page_count));
   }
 

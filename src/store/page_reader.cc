@@ -28,18 +28,20 @@ Error name_stripe(const wire::Location& stripe, const Error& error) {
 
 }  // namespace
 
-Future<Buffer> PageReader::read_pages(wire::Location first, uint32_t page_count) {
-  return is_compressed(first) ? read_compressed_pages(first, page_count) : reader_.read_pages(first, page_count);
+Future<Buffer> PageReader::read_pages(wire::Location first, uint32_t page_count, BlockReader::Source source) {
+  return is_compressed(first) ? read_compressed_pages(first, page_count, source)
+                              : reader_.read_blocks(first, page_count, source);
 }
 
-Future<Buffer> PageReader::read_compressed_pages(wire::Location first, uint32_t page_count) {
+Future<Buffer> PageReader::read_compressed_pages(wire::Location first, uint32_t page_count,
+                                                 BlockReader::Source source) {
   count_probe<"store.compressed_read">();
   const wire::Location stripe = get_stripe_start(first);
   const PageRun run{get_page_index(first), page_count};
   TablePointer table = find_table(stripe.stripe());
   Buffer leading_blocks;
   if (!table) {
-    leading_blocks = co_await reader_.read_pages(stripe, count_leading_blocks(first, run));
+    leading_blocks = co_await reader_.read_blocks(stripe, count_leading_blocks(first, run), source);
     table = co_await add_table(stripe, leading_blocks);
   }
   if (run.count == 0 || run.end() > table->get_page_count()) {
@@ -56,8 +58,8 @@ Future<Buffer> PageReader::read_compressed_pages(wire::Location first, uint32_t 
     parts.push_back(leading_blocks.slice(range.first * kPageSize, (first_unread_block - range.first) * kPageSize));
   }
   if (first_unread_block < end_block) {
-    Buffer blocks =
-        co_await reader_.read_pages(advance_location(stripe, first_unread_block), end_block - first_unread_block);
+    Buffer blocks = co_await reader_.read_blocks(advance_location(stripe, first_unread_block),
+                                                 end_block - first_unread_block, source);
     parts.push_back(std::move(blocks));
   }
   auto decode = [table, run, stripe, parts = std::move(parts)]() -> Result<Buffer> {

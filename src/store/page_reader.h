@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "base/lru_list.h"
+#include "store/block_reader.h"
 #include "store/compressed_stripe.h"
-#include "store/stripe_reader.h"
 
 namespace floe::store {
 
@@ -14,21 +14,21 @@ namespace floe::store {
 /// then cached, and one for the units of that part.
 class PageReader : public AsyncScope {
  public:
-  PageReader(ComputePool& compute, StripeReader& reader) : compute_(compute), reader_(reader) {}
+  PageReader(ComputePool& compute, BlockReader& reader) : compute_(compute), reader_(reader) {}
 
   /// See PageStore::read_pages.
-  Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
+  Future<Buffer> read_pages(wire::Location first, uint32_t page_count, BlockReader::Source source);
 
  private:
   using TablePointer = std::shared_ptr<const UnitTable>;
 
-  Future<Buffer> read_compressed_pages(wire::Location first, uint32_t page_count);
+  Future<Buffer> read_compressed_pages(wire::Location first, uint32_t page_count, BlockReader::Source source);
   /// Returns null if the table is not cached.
   TablePointer find_table(StripeId stripe_id);
   Result<TablePointer> add_table(const wire::Location& stripe, const Buffer& leading_blocks);
 
   ComputePool& compute_;
-  StripeReader& reader_;
+  BlockReader& reader_;
   absl::flat_hash_map<StripeId, TablePointer> tables_;
   LruList<StripeId> table_order_;
 };

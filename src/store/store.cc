@@ -59,7 +59,8 @@ struct Store::Components {
         client(router),
         writer(client, router, random, compute, placement, storage, generation),
         reader(router, client, compute, placement),
-        page_reader(compute, reader),
+        block_reader(messenger, client, reader),
+        page_reader(compute, block_reader),
         service(messenger, client, compute, placement, storage, writer.get_window()),
         collector(messenger, client, placement, storage),
         migrator(messenger, client, placement, storage, reader, collector, service),
@@ -72,6 +73,7 @@ struct Store::Components {
   store::HolderClient client;
   store::StripeWriter writer;
   store::StripeReader reader;
+  store::BlockReader block_reader;
   store::PageReader page_reader;
   store::HolderService service;
   store::GarbageCollector collector;
@@ -167,7 +169,20 @@ Future<wire::Location> Store::write_stripe(Buffer pages) {
 
 Future<Buffer> Store::read_pages(wire::Location first, uint32_t page_count) {
   co_await wait_for_placement();
-  co_return co_await components_->page_reader.read_pages(first, page_count);
+  co_return co_await components_->page_reader.read_pages(first, page_count, store::BlockReader::Source::kAny);
+}
+
+Future<Buffer> Store::read_pages_from_disks(wire::Location first, uint32_t page_count) {
+  co_await wait_for_placement();
+  co_return co_await components_->page_reader.read_pages(first, page_count, store::BlockReader::Source::kDisks);
+}
+
+void Store::set_cache(StripeCache& cache, Function<StripeCache::Admission()> get_admission) {
+  components_->block_reader.set_cache(cache);
+  components_->writer.set_stripe_observer(
+      [&cache, get_admission = std::move(get_admission)](const wire::Location& stripe, Buffer blocks) mutable {
+        cache.add_stripe(stripe, std::move(blocks), get_admission());
+      });
 }
 
 bool Store::may_holder_return(const wire::Location& location) const {
@@ -227,7 +242,7 @@ Future<Buffer> Store::read_blob(wire::BlobT blob) {
   std::deque<Future<Buffer>> reads;
   for (auto stripe = blob.stripes.begin(); parts.size() < blob.stripes.size(); reads.pop_front()) {
     for (; stripe != blob.stripes.end() && reads.size() < kBlobReadAheadStripeCount; ++stripe) {
-      reads.push_back(read_pages(*stripe, stripe->stripe_page_count()));
+      reads.push_back(read_pages_from_disks(*stripe, stripe->stripe_page_count()));
     }
     Buffer part = co_await std::move(reads.front());
     parts.push_back(std::move(part));

@@ -9,6 +9,7 @@
 #include "store/fragment_storage.h"
 #include "store/page_store.h"
 #include "store/placement.h"
+#include "store/stripe_cache.h"
 #include "wire/router.h"
 
 namespace floe {
@@ -48,6 +49,10 @@ class Store : public PageStore, public AsyncScope {
   /// Fails the open calls to `holders`, which have restarted. A new process answers pings, but none of those calls.
   void cancel_calls(const std::vector<NodeId>& holders);
 
+  /// Lets `read_pages` use `cache`, which outlives this object, and the caches of other nodes. Each stripe of pages
+  /// that is written is offered to it.
+  void set_cache(StripeCache& cache, Function<StripeCache::Admission()> get_admission);
+
   ComputePool& get_compute() const;
 
   uint32_t get_stripe_capacity() const override;
@@ -58,6 +63,8 @@ class Store : public PageStore, public AsyncScope {
   void expedite_reads(uint64_t stripe_id) override;
   bool may_holder_return(const wire::Location& location) const override;
 
+  /// Like `read_pages`, but bypasses the caches, as blobs, verifications and the scrub do.
+  Future<Buffer> read_pages_from_disks(wire::Location first, uint32_t page_count);
   Future<wire::BlobT> write_blob(Buffer bytes);
   /// The result is aligned to 8 bytes.
   Future<Buffer> read_blob(wire::BlobT blob);

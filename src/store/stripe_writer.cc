@@ -115,7 +115,7 @@ uint32_t StripeWriter::get_stripe_capacity() const {
 Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
   const uint64_t page_count = count_stripe_pages(pages);
   if (!is_compression_enabled_) {
-    co_return co_await write_blocks(std::move(pages));
+    co_return co_await write_page_blocks(std::move(pages));
   }
   const uint64_t full_size = get_full_stripe_size();
   const uint64_t expected_size = page_count * full_size / get_stripe_capacity();
@@ -124,15 +124,21 @@ Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
   const std::optional<Buffer> blocks = co_await compressor_.compress_pages(pages, path);
   window_.remove_reservation(expected_size);
   if (!blocks) {
-    co_return co_await write_blocks(std::move(pages));
+    co_return co_await write_page_blocks(std::move(pages));
   }
   pages = Buffer();
   if (blocks->empty()) {
     count_probe<"store.zero_stripe">();
     co_return wire::Location();
   }
-  const wire::Location stripe = co_await write_blocks(*blocks);
+  const wire::Location stripe = co_await write_page_blocks(*blocks);
   co_return advance_location(stripe, compute_density(stripe.stripe_page_count(), page_count) * kMaxStripePageCount);
+}
+
+Future<wire::Location> StripeWriter::write_page_blocks(Buffer blocks) {
+  const wire::Location stripe = co_await write_blocks(blocks);
+  on_written_(stripe, std::move(blocks));
+  co_return stripe;
 }
 
 Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {

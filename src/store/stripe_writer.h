@@ -28,6 +28,10 @@ class StripeWriter : public AsyncScope {
   WriteWindow& get_window() { return window_; }
 
   void set_pending_page_count(uint64_t page_count);
+  /// `observer` gets the stored blocks of each stripe of pages, once they are durable.
+  void set_stripe_observer(Function<void(const wire::Location&, Buffer)> observer) {
+    on_written_ = std::move(observer);
+  }
   void set_compression_enabled(bool is_enabled) { is_compression_enabled_ = is_enabled; }
   /// In stored bytes.
   uint64_t get_full_stripe_size() const;
@@ -47,6 +51,7 @@ class StripeWriter : public AsyncScope {
   Future<> verify_drain_rate(double required_rate, bool is_retry);
 
  private:
+  Future<wire::Location> write_page_blocks(Buffer blocks);
   /// Asks each holder of the own set for its status.
   Future<> ping_own_holders();
   bool is_holder() const;
@@ -73,6 +78,7 @@ class StripeWriter : public AsyncScope {
   WriteWindow window_;
   LinkProber prober_;
   StripeCompressor compressor_;
+  Function<void(const wire::Location&, Buffer)> on_written_ = [](const wire::Location&, const Buffer&) {};
   bool is_compression_enabled_ = true;
   /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
