@@ -18,6 +18,9 @@ The surface pages of a split-explicit step come every 2 phases, and once after 3
 A needless push that causes no error stays in the cycle. If it is the one that is left unmapped as a check, a part of the cycle is learned again: in fewer
 than 10 of 300 random cycles. Growing the checks' distance fourfold was tried, and wasted 238 pushes after 100 useful ones.
 
+On real processes a tenth of the halos of short phases were still fetched, although the simulator and a model of the timing converged. The guess was the stride
+prefetch, but one field showed it too. The node read a task's phase after it had woken the task, which by then might have ended that phase. Reading it first left under 0.1%.
+
 Ownership is requested at a task's first fault in a phase, for all pages that are due in it. The end of the previous phase would be too early, since the last writer may
 still be in it. A page that two nodes write in one phase is not predicted: no order of the two is known, and each must have it once. So rows that are no multiple of a page stay slow.
 

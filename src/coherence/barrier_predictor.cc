@@ -96,9 +96,9 @@ void BarrierPredictor::request_transfer(ClientId client, PageRun run, uint64_t p
       std::make_shared<AccessRequest>(AccessRequest{.window = run, .access = Access::kWrite, .client = client});
   request->on_ready = guard([this, client, run, phase](const Result<PageRun>& granted) {
     if (Job* const job = find_client_job(client); job != nullptr && granted) {
-      pages_.mapping.map(client, *granted, Access::kWrite);
       job->transfers.record_transfer(*granted, client, phase);
       record_fault(client, *granted, Access::kWrite);
+      pages_.mapping.map(client, *granted, Access::kWrite);
       request_transfer(client, {granted->end(), run.count - granted->count}, phase);
     }
   });

@@ -124,10 +124,10 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
     thread.rapid_fault_count = 0;
     mapped_run = restore_chunk_access(fault, run);
   }
-  map_run(fault, run);
   if (thread.is_taking_ownership && !thread.request->is_first_write) {
     barrier_predictor_.record_transfer(fault.client, run);
   }
+  map_run(fault, run);
   if (std::exchange(thread.checkpoint_stall, nullptr)) {
     thread.resolution_time = clock_.now();
   }
@@ -186,10 +186,10 @@ PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) 
 }
 
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {
+  barrier_predictor_.record_fault(fault.client, run, fault.access);  // Once it is woken, the task may end its phase.
   pages_.mapping.map(fault.client, run, fault.access);
   cache_.record_use(run.first);
   working_sets_.record_fault(fault.client, run, fault.access);
-  barrier_predictor_.record_fault(fault.client, run, fault.access);
 }
 
 void FaultHandler::follow_stride(StridePredictor& strides, const PageFault& fault) {
