@@ -1,5 +1,6 @@
 #include "sim/ring_job.h"
 
+#include "base/hash.h"
 #include "base/probe.h"
 #include "sim/env/sampling.h"
 #include "wire/task_protocol.h"
@@ -10,6 +11,46 @@ namespace {
 constexpr const char* kProgramDirectory = "/simulated/";
 /// Low enough that most pages keep their period.
 constexpr double kUnsynchronizedLoadProbability = 0.3;
+
+/// Up to three times a ring. It differs between generations, so that a message of an earlier one is detected.
+std::vector<uint64_t> make_message(Generation generation, uint64_t step_index, uint32_t sender, uint64_t direction) {
+  uint64_t word = mix_bits(mix_bits(mix_bits(generation) + step_index) + 2 * sender + direction);
+  std::vector<uint64_t> words(word % 8 == 0 ? word / 8 % 400 : word / 8 % 10);
+  std::ranges::generate(words, [&word] { return word = mix_bits(word); });
+  return words;
+}
+
+Transfer make_word_transfer(uint32_t task_index, std::vector<uint64_t>& words) {
+  return {task_index, words.data(), sizeof(uint64_t), words.size(), sizeof(uint64_t)};
+}
+
+Future<> exchange_messages(SimulatedProcess& /*process*/, SimulatedTask& task, Generation generation) {
+  const uint64_t step_index = task.get_step_index();
+  const uint32_t count = task.get_count();
+  const std::array peers{(task.get_index() + 1) % count, (task.get_index() + count - 1) % count};
+  std::array<std::vector<uint64_t>, 2> sent_words;
+  std::array<std::vector<uint64_t>, 2> received_words;
+  std::vector<Transfer> sends;
+  std::vector<Transfer> receives;
+  for (size_t direction = 0; direction < 2; ++direction) {
+    sent_words[direction] = make_message(generation, step_index, task.get_index(), direction);
+    sends.push_back(make_word_transfer(peers[direction], sent_words[direction]));
+    received_words[direction].resize(make_message(generation, step_index, peers[1 - direction], direction).size());
+    receives.push_back(make_word_transfer(peers[1 - direction], received_words[direction]));
+  }
+  co_await task.exchange(sends, receives);
+  for (size_t direction = 0; direction < 2; ++direction) {
+    FLOE_CHECK(received_words[direction] == make_message(generation, step_index, peers[1 - direction], direction),
+               "task {} received a wrong message in step {}", task.get_index(), step_index);
+  }
+  if (step_index % 3 == 0) {
+    const std::vector<double> values(1, static_cast<double>(generation + step_index + task.get_index()));
+    const std::vector<double> sums = co_await task.reduce_values(values, wire::CollectiveKind::kSum);
+    FLOE_CHECK(2 * sums.at(0) == static_cast<double>(count * (2 * (generation + step_index) + count - 1)),
+               "task {} got the sum {} in step {}", task.get_index(), sums.at(0), step_index);
+  }
+  co_return Ok{};
+}
 
 }  // namespace
 
@@ -125,6 +166,9 @@ Future<wire::StepResult> RingJob::run_step(SimulatedProcess& process, RingJob& j
   }
   if (job.options_.can_yield && task.should_yield() && draw_chance(machine.random, 0.7)) {
     co_return wire::StepResult::kYield;
+  }
+  if (job.options_.has_messages) {
+    co_await exchange_messages(process, task, memory.generation);
   }
   for (uint64_t word_index = 0; word_index < word_count; ++word_index) {
     const uint64_t offset = job.get_offset(task.get_index(), step_index + 1, word_index);

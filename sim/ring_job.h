@@ -21,6 +21,8 @@ struct RingJobOptions {
   uint32_t buffer_page_count = 0;
   /// Whether the tasks declare the ring as their neighbours, and so drift apart.
   bool has_neighbors = false;
+  /// Each step also exchanges messages with both neighbours, and some steps make a sum.
+  bool has_messages = false;
   /// Whether each task also has a page that is live only inside a step, and that its cut callback discards.
   bool has_scratch_page = false;
   /// Whether each task keeps a file open, to which it appends a record in each step.

@@ -160,6 +160,8 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
   scenario.job.buffer_page_count = draw_one_of<uint32_t>(random, {0, 1, 3, 7});
   draw_ups(random, scenario);
   scenario.job.has_neighbors = draw_chance(random, 0.5);
+  scenario.job.has_messages = draw_chance(random, 0.4);
+  scenario.cluster.world.network.has_task_sockets = draw_chance(random, 0.7);
   scenario.job.has_scratch_page = draw_chance(random, 0.5);
   cluster.node.is_compression_enabled = draw_chance(random, 0.5);
   cluster.world.compute.long_delay = draw_one_of<Duration>(random, {3ms, 50ms});

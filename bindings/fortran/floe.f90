@@ -13,6 +13,7 @@ module floe
   public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_discard, floe_checkpoint
   public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
   public :: floe_get_task_identity, floe_set_neighbors, floe_neighbor_barrier, floe_cut_callback, floe_set_cut_callback
+  public :: floe_exchange, floe_transfers
   public :: floe_should_save, floe_complete_save, floe_get_restart_directory
 
   integer, parameter, public :: FLOE_OK = 0, FLOE_INVALID_ARGUMENT = 1, FLOE_NOT_FOUND = 2, FLOE_NO_SPACE = 3, &
@@ -37,6 +38,19 @@ module floe
     integer(c_int32_t) :: task_index, task_count
     integer(c_int64_t) :: step_index
   end type
+
+  type, bind(c), public :: floe_transfer
+    integer(c_int32_t) :: task_index
+    type(c_ptr) :: address
+    integer(c_size_t) :: size, count, stride
+  end type
+
+  ! Returns the transfers of `values`, in array element order, to or from a task. `values` is a section, with no vector
+  ! subscript, of a pointer or a target. The result stays valid for as long as that array.
+  interface floe_transfers
+    module procedure list_int8_transfers, list_int32_transfers, list_int64_transfers, list_real32_transfers, &
+      list_real64_transfers, list_complex32_transfers, list_complex64_transfers
+  end interface
 
   abstract interface
     ! Returns one of the FLOE_STEP_ constants.
@@ -186,6 +200,13 @@ module floe
     integer(c_int) function c_neighbor_barrier(task) bind(c, name='floe_neighbor_barrier')
       import
       type(floe_task), intent(in) :: task
+    end function
+    integer(c_int) function c_exchange(task, sends, send_count, receives, receive_count) bind(c, name='floe_exchange')
+      import
+      type(floe_task), intent(in) :: task
+      ! Not `intent(in)`, from which a compiler may conclude that the memory they point to stays as it is.
+      type(floe_transfer) :: sends(*), receives(*)
+      integer(c_size_t), value :: send_count, receive_count
     end function
     integer(c_int) function c_allreduce(task, values, count, reduction) bind(c, name='floe_allreduce')
       import
@@ -384,6 +405,100 @@ contains
     call flush_units()
     call report_status(c_neighbor_barrier(task), status)
   end subroutine
+
+  subroutine floe_exchange(task, sends, receives, status)
+    type(floe_task), intent(in) :: task
+    type(floe_transfer), optional :: sends(:), receives(:)
+    integer, intent(out), optional :: status
+    type(floe_transfer) :: none(0)
+    if (present(sends) .and. present(receives)) then
+      call exchange_transfers(task, sends, receives, status)
+    else if (present(sends)) then
+      call exchange_transfers(task, sends, none, status)
+    else if (present(receives)) then
+      call exchange_transfers(task, none, receives, status)
+    else
+      call exchange_transfers(task, none, none, status)
+    end if
+  end subroutine
+
+  subroutine exchange_transfers(task, sends, receives, status)
+    type(floe_task), intent(in) :: task
+    type(floe_transfer) :: sends(:), receives(:)
+    integer, intent(out), optional :: status
+    call report_status(c_exchange(task, sends, size(sends, kind=c_size_t), receives, size(receives, kind=c_size_t)), &
+                       status)
+  end subroutine
+
+  ! One transfer covers the leading dimensions that are contiguous, and then those that have one stride.
+  function list_transfers(task_index, addresses, extents, element_size) result(transfers)
+    integer, intent(in) :: task_index, element_size
+    type(c_ptr), intent(in) :: addresses(0:)
+    integer(c_size_t), intent(in) :: extents(:)
+    type(floe_transfer), allocatable :: transfers(:)
+    type(floe_transfer) :: first
+    integer(c_intptr_t) :: strides(size(extents))
+    integer(c_size_t) :: transfer_count, i
+    integer :: d, outer
+
+    first = floe_transfer(task_index, addresses(0), merge(element_size, 0, all(extents > 0)), 1, 0)
+    strides = [(transfer(addresses(d), 0_c_intptr_t) - transfer(addresses(0), 0_c_intptr_t), d=1, size(extents))]
+    do outer = 1, size(extents)
+      if (extents(outer) == 1 .or. first%size == 0) cycle
+      if (first%count == 1 .and. strides(outer) == first%size) then
+        first%size = first%size * extents(outer)
+      else if (first%count == 1 .or. strides(outer) == first%count * first%stride) then
+        if (first%count == 1) first%stride = strides(outer)
+        first%count = first%count * extents(outer)
+      else
+        exit
+      end if
+    end do
+    allocate (transfers(product(extents(outer:))), source=first)
+    transfer_count = 1
+    do d = outer, size(extents)
+      do i = transfer_count + 1, transfer_count * extents(d)
+        transfers(i)%address = transfer(transfer(transfers(i - transfer_count)%address, 0_c_intptr_t) + strides(d), &
+                                        c_null_ptr)
+      end do
+      transfer_count = transfer_count * extents(d)
+    end do
+  end function
+
+  function list_int8_transfers(task_index, values) result(transfers)
+    integer(int8), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_int32_transfers(task_index, values) result(transfers)
+    integer(int32), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_int64_transfers(task_index, values) result(transfers)
+    integer(int64), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_real32_transfers(task_index, values) result(transfers)
+    real(real32), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_real64_transfers(task_index, values) result(transfers)
+    real(real64), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_complex32_transfers(task_index, values) result(transfers)
+    complex(real32), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
+
+  function list_complex64_transfers(task_index, values) result(transfers)
+    complex(real64), target :: values(..)
+    include 'floe_transfers.inc'
+  end function
 
   ! Replaces `values`, a scalar or an array of any rank, with its reduction over all tasks.
   subroutine floe_allreduce(task, values, reduction, status)

@@ -152,6 +152,21 @@ floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure
    instead. */
 floe_status floe_neighbor_barrier(const floe_task* task);
 
+/* count pieces of size bytes, stride bytes apart, in a region or in private memory, to or from one task. */
+typedef struct floe_transfer {
+  uint32_t task_index;
+  void* address;
+  size_t size, count, stride;
+} floe_transfer;
+
+/* Inside a step. The bytes that this call sends to a task, in list order, fill the receives from the caller in that
+   task's matching call, in list order. The n-th calls in a step in which two tasks name each other match. A task may
+   name itself. Sends are loads by the caller, and receives are stores by the caller, which follow all those loads. It
+   returns once the receives are filled and the sent memory may change. The job fails if the byte counts differ, or if
+   a peer ends its step instead. A job that has called floe_set_neighbors may name only neighbours. */
+floe_status floe_exchange(const floe_task* task, const floe_transfer* sends, size_t send_count,
+                          const floe_transfer* receives, size_t receive_count);
+
 #ifdef __cplusplus
 }
 #endif

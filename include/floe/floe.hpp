@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -107,10 +108,23 @@ class Task {
     allreduce(std::span(&value, 1), reduction);
     return value;
   }
+  void exchange(std::span<const floe_transfer> sends, std::span<const floe_transfer> receives) const {
+    detail::check_status(floe_exchange(&task_, sends.data(), sends.size(), receives.data(), receives.size()));
+  }
+  void exchange(std::initializer_list<floe_transfer> sends, std::initializer_list<floe_transfer> receives) const {
+    detail::check_status(floe_exchange(&task_, sends.begin(), sends.size(), receives.begin(), receives.size()));
+  }
 
  private:
   floe_task task_;
 };
+
+/// Returns the transfer of `piece` and of `count - 1` more pieces of its size, each `stride` elements after the last.
+template <typename T, size_t kExtent>
+floe_transfer make_transfer(uint32_t task_index, std::span<T, kExtent> piece, size_t count = 1, size_t stride = 0) {
+  static_assert(std::is_trivially_copyable_v<T>);
+  return {task_index, const_cast<std::remove_const_t<T>*>(piece.data()), piece.size_bytes(), count, stride * sizeof(T)};
+}
 
 struct TaskIdentity {
   uint32_t index = 0;

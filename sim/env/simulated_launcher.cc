@@ -98,6 +98,7 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
 
   void drain_output() override {
     for (const auto& [is_stderr, text] : std::exchange(pipe_, {})) {
+      callbacks_.on_read_start();
       callbacks_.on_output(is_stderr, text);
     }
   }

@@ -97,6 +97,9 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   /// The launchers of one cluster share their files.
   void set_task_files(std::shared_ptr<SimulatedTaskFiles> files) { files_ = std::move(files); }
 
+  /// Small, so that short messages wrap around and fill it.
+  size_t get_max_ring_size() const override { return 1024; }
+
   /// The processes that have not ended.
   size_t get_process_count() const { return process_count_; }
 

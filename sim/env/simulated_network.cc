@@ -69,6 +69,8 @@ void SimulatedNetwork::connect(NodeId peer, Lane /*lane*/) {
   }
 }
 
+bool SimulatedNetwork::has_task_sockets() const { return fabric_.options_.has_task_sockets; }
+
 void SimulatedNetwork::disconnect(NodeId peer) {
   fabric_.visit_links(self_, peer, [](NetworkFabric::Link& link) { link.queued.clear(); });
 }

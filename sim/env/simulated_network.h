@@ -28,6 +28,8 @@ struct NetworkOptions {
   uint64_t uplink_bytes_per_second = 0;
   /// After this time, a blocked pair of nodes communicates through the relay of its hint, while that reaches both.
   Duration relay_delay = kForever;
+  /// Collectives then run over channels. No socket ever opens, so the nodes forward them.
+  bool has_task_sockets = false;
 };
 
 struct TrafficCounters {
@@ -47,6 +49,7 @@ class SimulatedNetwork : public Network {
   void send(NodeId peer, Lane lane, Packet packet, Duration time_to_live) override;
   void connect(NodeId peer, Lane lane) override;
   void disconnect(NodeId peer) override;
+  bool has_task_sockets() const override;
   void set_relay_hints(RelayHints hints) override;
 
   /// Discards the packets that this node has not transmitted, and those in transit to it. Peers keep the packets

@@ -43,6 +43,8 @@ class SimulatedTask : public AsyncScope {
   /// `values` has at most kMaxCollectiveValueCount elements.
   Future<std::vector<double>> reduce_values(std::vector<double> values, wire::CollectiveKind kind);
   Future<> wait_for_neighbors() { return run_neighbor_barrier(process_, *this); }
+  /// The memory of the transfers stays valid until it completes.
+  Future<> exchange(std::span<const Transfer> sends, std::span<const Transfer> receives);
   /// Follows each release. A step calls it again to leave a wait for a core out of the task's compute time.
   void record_compute_start();
 
@@ -57,10 +59,12 @@ class SimulatedTask : public AsyncScope {
   static Future<std::vector<double>> run_collective(SimulatedProcess& process, SimulatedTask& task,
                                                     std::vector<double> values, wire::CollectiveKind kind);
   static Future<> run_neighbor_barrier(SimulatedProcess& process, SimulatedTask& task);
+  static Future<> wait_for_exchange(SimulatedProcess& process, SimulatedTask& task);
+  static Future<> open_channels(SimulatedProcess& process, SimulatedTask& task);
   static Future<TaskSynchronizer::Status> wait_for_status(
       SimulatedProcess& process, SimulatedTask& task, std::function<TaskSynchronizer::Status(TaskSynchronizer&)> poll);
   void record_compute_end();
-  Future<> drain_output();
+  Future<> drain_output(bool must_reach_home);
   Future<> end_task(std::string failure_cause);
 
   SimulatedProcess& process_;

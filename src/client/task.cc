@@ -209,6 +209,16 @@ floe_status floe_neighbor_barrier(const floe_task* task) {
   });
 }
 
+floe_status floe_exchange(const floe_task* task, const floe_transfer* sends, size_t send_count,
+                          const floe_transfer* receives, size_t receive_count) {
+  return floe::run_api_call([&]() -> floe::Result<> {
+    FLOE_RETURN_IF_ERROR(send_count > 0 ? floe::check_not_null(sends, "sends") : floe::Ok{});
+    FLOE_RETURN_IF_ERROR(receive_count > 0 ? floe::check_not_null(receives, "receives") : floe::Ok{});
+    FLOE_RETURN_IF_ERROR(floe::check_task_running(task));
+    return floe::get_task_state().runner.run_exchange({sends, send_count}, {receives, receive_count});
+  });
+}
+
 int floe_should_yield(const floe_task* task) {
   const std::atomic<bool>* flag = floe::find_yield_flag(task);
   if (flag == nullptr) {

@@ -11,6 +11,7 @@
 #include <iostream>
 
 #include "base/system_error.h"
+#include "client/channel_setup.h"
 #include "client/cpp_streams.h"
 #include "client/file_buffers.h"
 #include "client/netcdf_datasets.h"
@@ -24,6 +25,9 @@ namespace {
 constexpr Duration kNodeCheckInterval = 250ms;
 /// The polls of a wait before its first system call, which take a few microseconds.
 constexpr int kSpinCount = 512;
+/// A task can sleep either on sockets or on its futex, so it checks the other after a quarter of its wait so far.
+constexpr Duration kMinChannelPollInterval = 50us;
+constexpr Duration kMaxChannelPollInterval = 5ms;
 /// The flushes after steps take at most 1 part in this many of the time, besides a burst of kMaxFlushBurst. Flushing a
 /// compressed chunk after each short step took 80 times as long as the steps (journal/bugs/H142).
 constexpr int kFlushTimeDivisor = 20;
@@ -123,43 +127,71 @@ void TaskRunner::record_yield_poll() const {
   }
 }
 
+void TaskRunner::sleep_until(auto is_over) {
+  ChannelSet& channels = synchronizer_->get_channels();
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  TimePoint stall_time = start_time + channels.get_stall_interval();
+  pollfd node{.fd = task_.client->connection->get_socket(), .events = POLLRDHUP};
+  do {
+    const uint32_t wake_count = synchronizer_->prepare_sleep();
+    if (is_over()) {
+      return;
+    }
+    Duration timeout = kNodeCheckInterval;
+    if (const TimePoint now = std::chrono::steady_clock::now(); !channels.get_awaited_channels().empty()) {
+      if (now >= stall_time) {
+        channels.report_stall();
+        stall_time = now + channels.get_stall_interval();
+      }
+      timeout = std::ranges::any_of(channels.get_awaited_channels(), &TaskChannel::has_socket)
+                    ? std::clamp((now - start_time) / 4, kMinChannelPollInterval, kMaxChannelPollInterval)
+                    : std::min(stall_time - now, kNodeCheckInterval);
+    }
+    if (!wait_for_sockets(channels, timeout)) {
+      ipc::MappedMemory::wait_for_wake(synchronizer_->get_segment().get_header().wake_count, wake_count,
+                                       synchronizer_->get_wake_mask(), timeout);
+    }
+  } while (!is_over() && ::poll(&node, 1, 0) != 1);
+}
+
 Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
+  ChannelSet& channels = synchronizer_->get_channels();
   Status status = Status::kPending;
+  Result<> setup = Ok{};
   const auto is_over = [&] {
-    status = poll();
+    while ((status = poll()) == Status::kNeedsSetup) {
+      record_compute_end();
+      if (setup = set_up_channels(channels, *task_.client->connection, token_, task_.task_index); !setup) {
+        break;
+      }
+    }
     return status != Status::kPending;
   };
-  for (int count = 0; count < kSpinCount; ++count) {
-    if (is_over()) {
-      return status;
-    }
+  // A poll of a socket is a system call, and its peer may need this core.
+  for (int count = 0; !is_over() && count < kSpinCount && !channels.has_awaited_remote_peer(); ++count) {
   }
-  poller_.wait(is_over, [&] {
-    pollfd node{.fd = task_.client->connection->get_socket(), .events = POLLRDHUP};
-    do {
-      const uint32_t wake_count = synchronizer_->prepare_sleep();
-      if (is_over()) {
-        return;
-      }
-      ipc::MappedMemory::wait_for_wake(synchronizer_->get_segment().get_header().wake_count, wake_count,
-                                       synchronizer_->get_wake_mask(), kNodeCheckInterval);
-    } while (!is_over() && ::poll(&node, 1, 0) != 1);
-  });
+  if (status == Status::kPending) {
+    record_compute_end();
+    poller_.wait(is_over, [&] { sleep_until(is_over); });
+  }
   if (status == Status::kPending) {
     return make_error(ErrorCode::kDisconnected, "lost the node at {}", task_.client->connection->get_socket_path());
   }
+  FLOE_RETURN_IF_ERROR(setup);
   return status;
 }
 
 Result<> TaskRunner::wait_until_ready(auto poll) {
   const Result<Status> status = wait_for_status(poll);
-  FLOE_RETURN_IF_ERROR(status);
+  if (!status) {
+    return failure_.emplace(status.error());  // The call is half done.
+  }
   if (*status == Status::kMismatch) {
     const wire::EndTaskRequestT request{.token = token_, .failure_cause = synchronizer_->describe_mismatch()};
     return failure_.emplace(task_.client->connection->call(request).error());
   }
   if (*status != Status::kReady) {
-    return make_error(ErrorCode::kNotFound, "the job of task {} has ended", task_.task_index);
+    return failure_.emplace(make_error(ErrorCode::kNotFound, "the job of task {} has ended", task_.task_index));
   }
   return Ok{};
 }
@@ -185,7 +217,7 @@ Result<bool> TaskRunner::run_steps() {
     FLOE_RETURN_IF_ERROR(flush_files_after_step());
     if (*result == wire::StepResult::kNext) {
       if (!program_.neighbors) {
-        FLOE_RETURN_IF_ERROR(drain_output());
+        FLOE_RETURN_IF_ERROR(drain_output(false));
       }
       end_phase();
       synchronizer_->end_step();
@@ -221,6 +253,9 @@ Result<wire::StepResult> TaskRunner::run_step() {
   slot_.load()->has_cpp_stream = has_cpp_file_stream();
   if (failure_) {
     return *failure_;
+  }
+  if (result < FLOE_STEP_FAILED && synchronizer_->enter_settlement()) {
+    FLOE_RETURN_IF_ERROR(wait_until_ready([this] { return synchronizer_->poll_exchange(); }));
   }
   return flushed ? static_cast<wire::StepResult>(std::min<unsigned>(result, FLOE_STEP_FAILED))
                  : wire::StepResult::kFailed;
@@ -271,7 +306,6 @@ Result<> TaskRunner::wait_inside_step(std::string_view function_name, auto wait)
                : make_error(ErrorCode::kInvalidArgument, "{}: another thread of task {} waits in a collective",
                             function_name, task_.task_index);
   }
-  record_compute_end();
   Result<> result = failure_ ? Result<>(*failure_) : wait();
   record_compute_start();
   activity_ = Activity::kInStep;
@@ -282,14 +316,16 @@ Result<> TaskRunner::run_collective(wire::CollectiveKind kind, std::span<double>
   return wait_inside_step(
       kind == wire::CollectiveKind::kBarrier ? "floe_barrier" : "floe_allreduce", [&]() -> Result<> {
         flush_standard_streams();
-        FLOE_RETURN_IF_ERROR(drain_output());
+        FLOE_RETURN_IF_ERROR(drain_output(synchronizer_->is_collective_direct()));
         const size_t value_count = values.size();
         do {
           const std::span<double> part = values.first(std::min(values.size(), kMaxCollectiveValueCount));
-          end_phase_inside_step();
+          if (!synchronizer_->is_collective_direct()) {
+            end_phase_inside_step();
+          }
           synchronizer_->enter_collective(kind, value_count, part);
           FLOE_RETURN_IF_ERROR(wait_until_ready([this] { return synchronizer_->poll_collective(); }));
-          const std::span<const double> result = synchronizer_->get_segment().get_result();
+          const std::span<const double> result = synchronizer_->get_result();
           if (result.size() != part.size()) {
             return make_error(ErrorCode::kSystem, "a reduction of {} values ended without its result", part.size());
           }
@@ -319,9 +355,21 @@ void TaskRunner::end_phase_inside_step() const {
   }
 }
 
-Result<> TaskRunner::drain_output() {
-  if (synchronizer_->is_only_host() && (has_unread_bytes(STDOUT_FILENO) || has_unread_bytes(STDERR_FILENO))) {
-    return task_.client->connection->call(wire::DrainOutputRequestT{.token = token_});
+Result<> TaskRunner::run_exchange(std::span<const Transfer> sends, std::span<const Transfer> receives) {
+  return wait_inside_step("floe_exchange", [&]() -> Result<> {
+    FLOE_RETURN_IF_ERROR(synchronizer_->enter_exchange(sends, receives));
+    return wait_until_ready([this] { return synchronizer_->poll_exchange(); });
+  });
+}
+
+Result<> TaskRunner::drain_output(bool must_reach_home) {
+  if ((must_reach_home || synchronizer_->is_only_host()) &&
+      (has_unread_bytes(STDOUT_FILENO) || has_unread_bytes(STDERR_FILENO) ||
+       (must_reach_home && synchronizer_->has_node_read_output()))) {
+    record_compute_end();
+    FLOE_RETURN_IF_ERROR(
+        task_.client->connection->call(wire::DrainOutputRequestT{.token = token_, .must_reach_home = must_reach_home}));
+    std::ignore = must_reach_home && synchronizer_->has_node_read_output();
   }
   return Ok{};
 }
@@ -333,11 +381,15 @@ Duration TaskRunner::read_cpu_clock() const {
 }
 
 void TaskRunner::record_compute_start() {
-  synchronizer_->record_compute_start(std::chrono::steady_clock::now(), read_cpu_clock());
+  if (!std::exchange(is_computing_, true)) {
+    synchronizer_->record_compute_start(std::chrono::steady_clock::now(), read_cpu_clock());
+  }
 }
 
 void TaskRunner::record_compute_end() {
-  synchronizer_->record_compute_end(std::chrono::steady_clock::now(), read_cpu_clock());
+  if (std::exchange(is_computing_, false)) {
+    synchronizer_->record_compute_end(std::chrono::steady_clock::now(), read_cpu_clock());
+  }
 }
 
 }  // namespace floe

@@ -30,6 +30,7 @@ class TaskRunner {
   /// `values` is replaced by the result.
   Result<> run_collective(wire::CollectiveKind kind, std::span<double> values);
   Result<> run_neighbor_barrier();
+  Result<> run_exchange(std::span<const Transfer> sends, std::span<const Transfer> receives);
 
   /// Null before the first step. The address then stays valid until the process exits.
   const std::atomic<bool>* find_yield_flag() const { return yield_flag_.load(std::memory_order_acquire); }
@@ -56,14 +57,17 @@ class TaskRunner {
   Result<> wait_inside_step(std::string_view function_name, auto wait);
   /// Repeats `Status poll()` until it is not kPending. Fails if the node is gone.
   Result<Status> wait_for_status(auto poll);
+  /// Returns once `bool is_over()` is true, or the node is gone.
+  void sleep_until(auto is_over);
   /// The same inside a step, where it fails unless the status becomes kReady.
   Result<> wait_until_ready(auto poll);
   /// Keeps the output from before a barrier ahead of all output from after it, if the node does not.
   /// Gives up the access to pages that the node expects to move next.
   void end_phase() const;
   void end_phase_inside_step() const;
-  Result<> drain_output();
+  Result<> drain_output(bool must_reach_home);
   Duration read_cpu_clock() const;
+  /// Each does nothing unless the other was called last.
   void record_compute_start();
   void record_compute_end();
 
@@ -83,6 +87,7 @@ class TaskRunner {
   std::optional<Error> failure_;
   /// The CPU clock of the thread that runs the steps.
   clockid_t cpu_clock_{};
+  bool is_computing_ = false;
   std::atomic<bool> has_callback_failed_ = false;
   /// A second mapping of the segment's header and slots, which each new segment replaces.
   void* header_address_ = nullptr;

@@ -80,6 +80,10 @@ class Participant : public AsyncScope, private JobCluster {
   std::vector<NodeId> get_default_task_hosts() const override;
   wire::HostSurveyT survey_node(uint64_t job_id) const override;
   Future<> protect_task_files(std::string group) override;
+  bool has_task_sockets() const override { return network_.has_task_sockets(); }
+  Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t socket_id) override {
+    return network_.open_task_socket(peer, socket_id);
+  }
   Epoch get_epoch() const override { return directive_.epoch; }
   bool is_node_dropped(NodeId node) const override;
   size_t count_append_file_jobs(uint64_t path_hash) const override;

@@ -3,11 +3,13 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "base/buffer.h"
 #include "base/duration.h"
 #include "base/executor.h"
+#include "base/future.h"
 #include "base/ids.h"
 #include "base/result.h"
 
@@ -44,6 +46,12 @@ struct RelayHints {
 
   NodeId default_relay = NodeId::kNone;
   std::map<NodeId, NodeId> relay_by_peer;
+};
+
+/// An authenticated connection to another node, which a task can take by its id for as long as this object exists.
+struct TaskSocket {
+  /// Known only to the two nodes, and different for each connection.
+  std::array<std::byte, 64> secret{};
 };
 
 /// Authenticated links to the other nodes, opened on demand.
@@ -85,6 +93,13 @@ class Network {
 
   /// The configured limit of each direction in bytes per second, or 0 for none. It may change at any time.
   virtual uint64_t get_rate_limit() const { return 0; }
+
+  /// Whether tasks may have sockets of their own. A rate limit would not apply to those.
+  virtual bool has_task_sockets() const { return false; }
+  /// Completes once `peer` has made the same call, with a `socket_id` that is not 0. It uses no relay.
+  virtual Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t /*socket_id*/) {
+    return make_error(ErrorCode::kUnavailable, "tasks have no sockets to node {}", peer);
+  }
 
   /// Closes and refuses the links of the nodes in `text`, a revocation list that the cluster's authority has signed.
   virtual Result<> set_revocation_list(const std::string& /*text*/) { return Ok{}; }

@@ -98,6 +98,8 @@ struct ExitStatus {
 struct TaskCallbacks {
   /// Receives the bytes of stdout or stderr in order, split at any offset. Must not destroy the TaskProcess.
   Function<void(bool is_stderr, std::string_view text)> on_output;
+  /// Called before the bytes of an `on_output` leave their pipe.
+  Callback on_read_start = [] {};
   /// Called once and last, after all the output that the process wrote. May destroy the TaskProcess.
   Function<void(ExitStatus status)> on_exit;
   /// Called after `on_output`. Until it completes, only `drain_output` and the exit need read that stream, so that a
@@ -142,6 +144,8 @@ class TaskLauncher {
   /// Returns memory that this machine's tasks can map. `on_notification` runs on the event loop after their calls of
   /// `notify_node`.
   virtual Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) = 0;
+  /// A power of two, which is the same on all nodes. See sync/channel_memory.h.
+  virtual size_t get_max_ring_size() const { return size_t{1} << 30; }
   /// Fails, naming the path, if a file of `paths` cannot be read or `working_directory` cannot be entered. May never
   /// complete, as on a network file system whose server is down.
   virtual Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,

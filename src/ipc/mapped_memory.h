@@ -29,6 +29,11 @@ class MappedMemory final : public SharedMemory {
   static void wait_for_wake(std::atomic<uint32_t>& word, uint32_t value, uint32_t mask, Duration timeout);
 
   const FileDescriptor& get_file() const { return file_; }
+  /// For a process that needs only the mapping.
+  void close_descriptors() {
+    file_.reset();
+    event_.reset();
+  }
   /// Returns the memfd and the eventfd.
   Result<Descriptors> duplicate_descriptors() const;
 

@@ -38,7 +38,12 @@ std::vector<NodeId> list_keys(const auto& map) {
 /// Returns an assignment for each node that has a task that is not done.
 Assignments build_assignments(const wire::JobRecordT& record) {
   Assignments assignments;
+  std::vector<wire::TaskRange> task_ranges;
   for (uint32_t index = 0; index < record.tasks.size(); ++index) {
+    if (const NodeId node = is_task_done(record.tasks[index]) ? NodeId::kNone : record.tasks[index].node();
+        task_ranges.empty() || task_ranges.back().node() != node) {
+      task_ranges.emplace_back(index, node);
+    }
     if (const wire::TaskRecord& task = record.tasks[index]; !is_task_done(task)) {
       assignments[task.node()].tasks.emplace_back(get_task_step_index(record, task), index,
                                                   task.progress() == wire::TaskProgress::kFinishedStep,
@@ -49,6 +54,7 @@ Assignments build_assignments(const wire::JobRecordT& record) {
   for (const std::span<const NodeId> subtree : split_into_subtrees(hosts)) {
     for (const NodeId host : subtree) {
       assignments[host].request = std::make_unique<wire::RunJobRequestT>(*record.request);
+      assignments[host].task_ranges = task_ranges;
       assignments[host].step_index = record.step_index;
       if (host != subtree.front()) {
         assignments[host].parent = subtree.front();
@@ -218,6 +224,7 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
     if (new_hosts.size() > 1 && new_hosts.size() <= CollectiveExchange::kMaxHostCount) {
       assignment.exchange_hosts = new_hosts;
     }
+    assignment.has_direct_collectives = new_hosts.size() > 1 && cluster_.has_task_sockets();
     assignment.must_kill = must_kill;
     assignment.location_version = location != nullptr ? location->version : 0;
     assignment.file_version = file_version;

@@ -9,6 +9,7 @@
 #include "base/future.h"
 #include "base/groups.h"
 #include "base/ids.h"
+#include "env/network.h"
 #include "sync/barrier_observer.h"
 #include "wire/job_protocol.fbs.h"
 
@@ -60,6 +61,11 @@ class JobCluster {
   /// Called before this node stops being a host of a job. Completes once a drop of this node cannot lose the files that
   /// its tasks have written.
   virtual Future<> protect_task_files(std::string /*group*/) { return Ok{}; }
+  /// As in Network.
+  virtual bool has_task_sockets() const { return false; }
+  virtual Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t /*socket_id*/) {
+    return make_error(ErrorCode::kUnavailable, "tasks have no sockets to node {}", peer);
+  }
   virtual Epoch get_epoch() const { return 0; }
   /// That of the last rollback of the group that this node has applied. See JobRecord.rollback_version.
   virtual uint64_t get_rollback_version(const std::string& /*group*/) const { return 0; }

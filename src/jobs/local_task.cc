@@ -75,6 +75,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
          request.save_check, request.replaces_processes ? "1" : "0", request.program});
   }
   TaskCallbacks callbacks;
+  callbacks.on_read_start = [this] { ++segment_->get_slot(index_).output_read_count; };
   callbacks.on_output = [this](bool is_stderr, std::string_view text) {
     reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
   };
@@ -349,12 +350,15 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
   return join_->reply.get_future();
 }
 
-void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor) {
+void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor,
+                              const std::vector<uint32_t>& leader_tasks) {
   wire::JoinGroupReplyT reply;
   reply.memory_id = segment_->get_memory().get_id();
   reply.layout = std::make_unique<wire::SegmentLayoutT>(segment_->get_layout());
   reply.neighbors.assign(neighbors.begin(), neighbors.end());
   reply.has_remote_neighbor = has_remote_neighbor;
+  reply.has_neighbors = join_->request.has_neighbors;
+  reply.leader_tasks = leader_tasks;
   reply.is_restartable = is_restartable_;
   std::exchange(join_, {})->reply.set(std::move(reply));
 }
@@ -376,9 +380,9 @@ Future<> LocalTask::handle_end_request(const std::string& failure_cause) {
   return Ok{};
 }
 
-Future<> LocalTask::handle_drain_request() {
+Future<> LocalTask::handle_drain_request(bool must_reach_home) {
   drain_output();
-  return reports_.wait_for_capacity();
+  return must_reach_home ? reports_.flush_events() : reports_.wait_for_capacity();
 }
 
 Future<> LocalTask::report_connection() {

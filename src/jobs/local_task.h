@@ -59,11 +59,12 @@ class LocalTask {
   /// The request whose reply the process waits for, or null.
   const wire::JoinGroupRequestT* find_join_request() const { return join_ ? &join_->request : nullptr; }
   /// Replies to that request, which lets the process run.
-  void admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor);
+  void admit_process(std::span<const uint32_t> neighbors, bool has_remote_neighbor,
+                     const std::vector<uint32_t>& leader_tasks);
   /// The connection on which the process has joined.
   std::optional<ClientId> get_client() const { return client_; }
   Future<> handle_end_request(const std::string& failure_cause);
-  Future<> handle_drain_request();
+  Future<> handle_drain_request(bool must_reach_home);
   Future<> report_connection();
   Future<> handle_rank_report(const wire::ReportRanksRequestT& report);
   // As in the last such report.

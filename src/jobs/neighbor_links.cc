@@ -109,7 +109,8 @@ bool NeighborLinks::send_signal_if_due(NodeId peer, Link& link) {
   if (!has_unsent_task) {
     return false;
   }
-  if (link.is_coalescing && min_phase <= link.sent_phase && !are_all_unsent) {
+  if (link.is_coalescing && !segment_.get_header().has_direct_signals && min_phase <= link.sent_phase &&
+      !are_all_unsent) {
     if (!link.delay_timer.is_pending()) {
       link.delay_timer.start(kMaxSignalDelay, [this, &link] {
         count_probe<"jobs.signal_delay_expired">();
@@ -140,6 +141,8 @@ void NeighborLinks::send_signal(NodeId peer, Link& link, uint64_t phase) {
   }
   if (std::exchange(link.sent_phase, phase) == phase || !observer_.send_moves_with_signal(peer, signal)) {
     messenger_.send(peer, signal);
+  } else {
+    ++segment_.get_header().page_event_count;
   }
 }
 

@@ -30,20 +30,6 @@ void ProgressReporter::record_release() {
   timed_step_index_ = load_min_step_index();
 }
 
-void ProgressReporter::update_busy_time() {
-  const TimePoint now = clock_.now();
-  TimePoint busy_end_time = busy_update_time_;
-  for (const uint32_t task_index : segment_.get_layout().local_tasks) {
-    const TimePoint wait_start_time = segment_.get_slot(task_index).wait_start_time;
-    if (wait_start_time == TimePoint() && segment_.load_position(task_index).state() != wire::TaskState::kDone) {
-      busy_end_time = now;
-      break;
-    }
-    busy_end_time = std::clamp(wait_start_time, busy_end_time, now);
-  }
-  busy_time_ += busy_end_time - std::exchange(busy_update_time_, now);
-}
-
 void ProgressReporter::repeat_report() {
   last_report_ = {};
   interval_timer_.cancel();
@@ -145,7 +131,8 @@ Future<> ProgressReporter::send_report(wire::ProgressReportT report) {
   update_busy_time();
   for (const wire::ReportedTask& task : report.tasks) {
     const TaskSegment::Slot& slot = segment_.get_slot(task.position().task_index());
-    report.times.emplace_back(slot.step_count, slot.compute_nanoseconds, slot.cpu_nanoseconds, busy_time_ / 1ns);
+    report.times.emplace_back(slot.step_count, slot.compute_nanoseconds, slot.cpu_nanoseconds,
+                              segment_.get_header().busy_nanoseconds);
   }
   is_sending_ = true;
   interval_timer_.start(has_step_limit() ? StepWindow::get_report_interval(host_count_) : kTimesReportInterval,

@@ -30,7 +30,9 @@ class ProgressReporter : public AsyncScope {
         estimator_(estimator),
         host_count_(host_count),
         send_report_(std::move(send_report)),
-        interval_timer_(clock) {}
+        interval_timer_(clock) {
+    segment.get_header().busy_update_time = clock.now();
+  }
 
   /// `links` outlives this object.
   void set_neighbor_links(const NeighborLinks& links) { links_ = &links; }
@@ -38,7 +40,7 @@ class ProgressReporter : public AsyncScope {
   /// The home has released a step, or the tasks that had yielded in it.
   void record_release();
   /// Called before a message from another node may end a wait.
-  void update_busy_time();
+  void update_busy_time() const { segment_.update_busy_time(clock_.now()); }
   /// Acts on the present state of the segment.
   void report_if_due();
   /// For a new home.
@@ -66,9 +68,6 @@ class ProgressReporter : public AsyncScope {
   uint64_t reported_step_index_ = 0;
   bool is_sending_ = false;
   Timer interval_timer_;
-
-  Duration busy_time_{};
-  TimePoint busy_update_time_ = clock_.now();
 
   /// The step whose start the estimator knows.
   std::optional<uint64_t> timed_step_index_;

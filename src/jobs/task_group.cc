@@ -48,6 +48,8 @@ Result<> TaskGroup::create_segment(const wire::AssignTasksRequestT& assignment) 
   segment_->get_header().step_limit = layout.is_only_host ? 0 : TaskSegment::kNoLimit;
   reporter_.emplace(clock_, *segment_, estimator_, assignment.host_count,
                     [this](wire::ProgressReportT report) { return send_report(std::move(report)); });
+  channels_.emplace(messenger_, clock_, launcher_, cluster_, *segment_, assignment);
+  leader_tasks_ = assignment.has_direct_collectives ? channels_->list_leader_tasks() : std::vector<uint32_t>();
   if (!assignment.exchange_hosts.empty()) {
     exchange_.emplace(messenger_, static_cast<CollectiveExchange::Host&>(*this), *segment_, assignment);
   }
@@ -72,6 +74,7 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
   request_.group = assignment.group;
   observer_.set_phase_source(job_id_, nullptr);
   reporter_.reset();
+  channels_.reset();
   links_.reset();
   exchange_.reset();
   conditions_ = {.limit_sequence = step_limit_.sequence};
@@ -159,6 +162,9 @@ void TaskGroup::redirect_to_home(NodeId home, const std::vector<wire::FinishedHo
     parent_ = parent_ == host.node() ? NodeId::kNone : parent_;
     std::erase(children_, host.node());
     finished_hosts_.insert(host.node());
+    if (channels_) {
+      channels_->add_finished_host(host.node());
+    }
     was_child_awaited |= round_ && round_->awaited_children.erase(host.node()) > 0;
   }
   if (exchange_) {
@@ -182,7 +188,10 @@ Future<> TaskGroup::drain_messages() {
     std::ranges::copy(exchange_->list_peers(), std::back_inserter(peers));
   }
   std::erase_if(peers, [this](NodeId peer) { return finished_hosts_.contains(peer); });
+  const std::vector<NodeId> channel_peers = channels_->list_peers();
   std::vector<Future<>> pings;
+  pings.push_back(ping_hosts(*this, messenger_, channel_peers, kDrainTimeout));
+  pings.push_back(ping_hosts(*this, messenger_, channel_peers, kDrainTimeout, kPageLanes[0]));
   pings.push_back(ping_hosts(*this, messenger_, peers, kDrainTimeout));
   for (const Lane lane : kPageLanes) {  // A signal may travel with predicted pages.
     pings.push_back(ping_hosts(*this, messenger_, links_ ? peers : std::vector<NodeId>(), kDrainTimeout, lane));
@@ -193,6 +202,7 @@ Future<> TaskGroup::drain_messages() {
 
 Future<> TaskGroup::finish_assignment() {
   const std::shared_ptr<const TaskSegment> segment = segment_;
+  channels_->flush_channels();
   co_await cluster_.protect_task_files(get_job_group());
   while (segment == segment_) {
     if (!links_ || !links_->is_sending()) {
@@ -289,9 +299,9 @@ void TaskGroup::admit_processes() {
   for (const auto& [index, task] : tasks_) {
     const wire::JoinGroupRequestT* request = round_ ? task->find_join_request() : nullptr;
     if (request != nullptr && links_) {
-      task->admit_process(links_->get_neighbors(index), links_->has_remote_neighbor(index));
+      task->admit_process(links_->get_neighbors(index), links_->has_remote_neighbor(index), leader_tasks_);
     } else if (request != nullptr && !request->has_neighbors) {
-      task->admit_process({}, false);
+      task->admit_process({}, false, leader_tasks_);
     }
   }
 }

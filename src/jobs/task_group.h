@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "jobs/channel_table.h"
 #include "jobs/collective_exchange.h"
 #include "jobs/job_cluster.h"
 #include "jobs/local_task.h"
@@ -48,6 +49,9 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   void handle_yield_request(wire::YieldRequestT request);
   void handle_step_limit(const wire::StepLimitT& limit);
   void handle_signal(NodeId peer, const wire::NeighborSignalT& signal);
+  void handle_channel_update(NodeId peer, const wire::ChannelUpdateT& update);
+  /// Requires a task that is stepping.
+  ChannelTable& get_channels() { return *channels_; }
 
   /// While not allowed, released tasks wait to be launched.
   void set_launch_allowed(bool is_allowed);
@@ -168,7 +172,10 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// Exists once the tasks have exchanged their declarations.
   std::optional<NeighborLinks> links_;
   std::optional<CollectiveExchange> exchange_;
-  /// Exists with `segment_`.
+  /// As in JoinGroupReply.
+  std::vector<uint32_t> leader_tasks_;
+  /// These two exist with `segment_`.
+  std::optional<ChannelTable> channels_;
   std::optional<ProgressReporter> reporter_;
 };
 

@@ -31,6 +31,7 @@ uint64_t TaskGroup::get_client_phase(ClientId client) const {
 }
 
 PhaseSource::PeerPhase TaskGroup::get_peer_phase(NodeId peer) const {
+  ++segment_->get_header().page_event_count;  // The caller records that `peer` has taken a page.
   const bool has_arrived =
       (round_ && round_->have_local_tasks_arrived) || (exchange_ && exchange_->has_waiting_tasks());
   if (const std::optional<PeerPhase> linked = links_ ? links_->find_peer_phase(peer) : std::nullopt) {
@@ -43,6 +44,7 @@ std::vector<NodeId> TaskGroup::start_moves() {
   observer_.send_moves(job_id_);  // The last host to arrive in an exchange may not have sent the previous ones yet.
   std::vector<NodeId> targets = observer_.plan_moves(job_id_, get_barrier_number(), get_min_phase() - 1);
   if (!targets.empty()) {
+    ++segment_->get_header().page_event_count;
     // Posted twice, because the link posts its write: the arrival, which may have farther to go, leaves first.
     post(guard([this] { post(guard([this] { observer_.send_moves(job_id_); })); }));
   }
@@ -155,6 +157,9 @@ void TaskGroup::publish_result(std::span<const double> values) {
 }
 
 void TaskGroup::advance_round() {
+  if (channels_) {
+    channels_->forward_changes();
+  }
   if (!round_) {
     return;
   }
@@ -280,12 +285,27 @@ void TaskGroup::handle_signal(NodeId peer, const wire::NeighborSignalT& signal) 
   for (const wire::TaskPosition& position : signal.positions) {
     if (position.task_index() < layout.task_count &&
         !std::ranges::binary_search(layout.local_tasks, position.task_index())) {
-      segment_->store_position(position);
+      segment_->raise_remote_position(position, true);
     }
   }
   if (links_) {
     links_->handle_signal(peer, signal);
-    advance_round();
+    // While tasks signal by themselves, a signal in return would cause the next, at every step.
+    segment_->get_header().has_direct_signals&& round_ ? reporter_->report_if_due() : advance_round();
+  }
+}
+
+void TaskGroup::handle_channel_update(NodeId peer, const wire::ChannelUpdateT& update) {
+  if (!channels_) {
+    return;
+  }
+  reporter_->update_busy_time();
+  if (const Result<> result = channels_->handle_update(peer, update); !result) {
+    reports_.push_event(update.receiver_task, wire::TaskEventKind::kFailed,
+                        fmt::format("on node {}: {}", messenger_.get_self(), result.error().message));
+  }
+  if (update.has_stalled) {
+    advance_round();  // The sender may be waiting for a signal that its socket has not delivered.
   }
 }
 

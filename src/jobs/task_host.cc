@@ -134,6 +134,9 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
   messenger_.receive<wire::PeerArrivalT>([this](NodeId peer, auto message) {
     visit_group(message.job_id, [&](TaskGroup& group) { group.handle_peer_arrival(peer, std::move(message)); });
   });
+  messenger_.receive<wire::ChannelUpdateT>([this](NodeId peer, const auto& update) {
+    visit_group(update.job_id, [&](TaskGroup& group) { group.handle_channel_update(peer, update); });
+  });
   messenger_.receive<wire::NeighborSignalT>([this](NodeId peer, const auto& signal) {
     visit_group(signal.job_id, [&](TaskGroup& group) { group.handle_signal(peer, signal); });
   });
@@ -157,8 +160,18 @@ void TaskHost::serve_task_requests() {
   });
   serve_task_request<wire::ReportRanksRequestT>(
       [](LocalTask& task, ClientId /*client*/, const auto& request) { return task.handle_rank_report(request); });
-  serve_task_request<wire::DrainOutputRequestT>(
-      [](LocalTask& task, ClientId /*client*/, const auto& /*request*/) { return task.handle_drain_request(); });
+  serve_task_request<wire::DrainOutputRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
+    return task.handle_drain_request(request.must_reach_home);
+  });
+  client_handlers_.serve<wire::OpenChannelRequestT>(
+      [this](ClientId /*client*/, const auto& request) -> Future<wire::OpenChannelReplyT> {
+        for (const auto& [job_id, group] : groups_) {
+          if (const LocalTask* task = group->find_task(request.token); task != nullptr && task->is_stepping()) {
+            return group->get_channels().open_channel(task->get_index(), request.peer_task, request.kind);
+          }
+        }
+        return make_error(ErrorCode::kNotFound, "the job of the task has ended");
+      });
   serve_task_request<wire::ReportFlushedFilesRequestT>(
       [](LocalTask& task, ClientId /*client*/, auto request) -> Future<> {
         task.record_flush(std::move(request));

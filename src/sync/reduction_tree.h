@@ -2,11 +2,27 @@
 
 #include <absl/container/btree_map.h>
 
+#include <cfenv>
 #include <vector>
 
 #include "wire/tasks.fbs.h"
 
 namespace floe {
+
+/// For a reduction in a task, whose rounding mode, traps and flush-to-zero must not make it differ from a node's.
+class DefaultFloatingPointScope {
+ public:
+  DefaultFloatingPointScope() {
+    std::fegetenv(&environment_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  DefaultFloatingPointScope(const DefaultFloatingPointScope&) = delete;
+  DefaultFloatingPointScope& operator=(const DefaultFloatingPointScope&) = delete;
+  ~DefaultFloatingPointScope() { std::fesetenv(&environment_); }
+
+ private:
+  std::fenv_t environment_{};
+};
 
 /// The partial results of one floe_allreduce.
 ///
@@ -22,6 +38,7 @@ class ReductionTree {
   /// Returns false, and adds nothing, if earlier blocks have another number of values.
   bool add_block(wire::CollectiveKind kind, Block block, std::vector<double> values);
 
+  const Blocks& get_blocks() const { return blocks_; }
   Blocks take_blocks() && { return std::move(blocks_); }
   /// Returns the reduction over all blocks.
   std::vector<double> take_result(wire::CollectiveKind kind) &&;

@@ -1,7 +1,6 @@
 #include "sync/task_segment.h"
 
 #include <algorithm>
-#include <cfenv>
 
 #include "base/check.h"
 #include "sync/reduction_tree.h"
@@ -43,16 +42,55 @@ TaskSegment::TaskSegment(std::shared_ptr<SharedMemory> memory, wire::SegmentLayo
   FLOE_CHECK(memory_->get_bytes().size() >= compute_size(layout_));
 }
 
-wire::TaskPosition TaskSegment::load_position(uint32_t task_index) const {
-  const uint64_t packed = slots_[task_index].position;
+uint64_t TaskSegment::pack_position(wire::TaskPosition position) {
+  return position.step_index() << kStepShift | (static_cast<uint64_t>(position.state()) & kStateMask) << kStateShift |
+         (position.barrier_tag() & kBarrierTagMask);
+}
+
+wire::TaskPosition TaskSegment::unpack_position(uint32_t task_index, uint64_t packed) {
   return {packed >> kStepShift, task_index, static_cast<TaskState>((packed >> kStateShift) & kStateMask),
           static_cast<uint8_t>(packed & kBarrierTagMask)};
 }
 
+wire::TaskPosition TaskSegment::load_position(uint32_t task_index) const {
+  return unpack_position(task_index, slots_[task_index].position);
+}
+
 void TaskSegment::store_position(wire::TaskPosition position) const {
-  slots_[position.task_index()].position = position.step_index() << kStepShift |
-                                           (static_cast<uint64_t>(position.state()) & kStateMask) << kStateShift |
-                                           (position.barrier_tag() & kBarrierTagMask);
+  slots_[position.task_index()].position = pack_position(position);
+}
+
+void TaskSegment::raise_remote_position(wire::TaskPosition position, bool may_be_in_same_step) const {
+  std::atomic<uint64_t>& stored = slots_[position.task_index()].position;
+  const uint64_t end_step_index = position.step_index() + (may_be_in_same_step ? 1 : 0);
+  for (uint64_t packed = stored;
+       packed >> kStepShift < end_step_index && !stored.compare_exchange_weak(packed, pack_position(position));) {
+  }
+}
+
+PeerProgress TaskSegment::load_progress(uint32_t task_index) const {
+  const wire::TaskPosition position = load_position(task_index);
+  return {position.state() == TaskState::kDone ? PeerProgress::kDone : position.step_index(),
+          slots_[task_index].collective_count, slots_[task_index].neighbor_barrier_count};
+}
+
+void TaskSegment::update_busy_time(TimePoint now) const {
+  TimePoint update_time = header_->busy_update_time;
+  if (update_time >= now) {
+    return;
+  }
+  TimePoint busy_end_time = update_time;
+  for (const uint32_t task_index : layout_.local_tasks) {
+    const TimePoint wait_start_time = slots_[task_index].wait_start_time;
+    if (wait_start_time == TimePoint() && load_position(task_index).state() != TaskState::kDone) {
+      busy_end_time = now;
+      break;
+    }
+    busy_end_time = std::clamp(wait_start_time, busy_end_time, now);
+  }
+  if (header_->busy_update_time.compare_exchange_strong(update_time, now)) {
+    header_->busy_nanoseconds += (busy_end_time - update_time) / 1ns;
+  }
 }
 
 std::optional<uint32_t> TaskSegment::find_awaited_neighbor(std::span<const uint32_t> neighbors,
@@ -151,10 +189,7 @@ void TaskSegment::complete_collective(wire::CollectiveSignature signature, uint6
   if (uint64_t expected = completed_count; !header_->claimed_count.compare_exchange_strong(expected, expected + 1)) {
     return;
   }
-  // This may run in a task, whose rounding mode, traps and flush-to-zero must not make the result differ from a node's.
-  std::fenv_t environment{};
-  std::fegetenv(&environment);
-  std::fesetenv(FE_DFL_ENV);
+  const DefaultFloatingPointScope floating_point_scope;
   ReductionTree tree;
   for (const uint32_t task_index : layout_.local_tasks) {
     if (signature.count() > 0 && slots_[task_index].collective_number > completed_count) {
@@ -163,7 +198,6 @@ void TaskSegment::complete_collective(wire::CollectiveSignature signature, uint6
     }
   }
   publish_result(std::move(tree).take_result(signature.kind()));
-  std::fesetenv(&environment);
   wake_tasks();
 }
 

@@ -12,6 +12,16 @@
 
 namespace floe {
 
+/// What a task has done, as far as a task that waits for its message needs to know.
+struct PeerProgress {
+  static constexpr uint64_t kDone = UINT64_MAX;
+
+  /// It has ended every earlier step.
+  uint64_t step_index = 0;
+  uint64_t collective_count = 0;
+  uint64_t neighbor_barrier_count = 0;
+};
+
 /// The shared memory through which the tasks of one job on one node synchronize with each other and with the node. It
 /// lasts for one assignment. The node and each task's process have their own TaskSegment over the same bytes.
 ///
@@ -32,6 +42,19 @@ class TaskSegment {
     std::atomic<bool> is_watched;
     /// No task may begin this step or a later one.
     std::atomic<uint64_t> step_limit;
+    /// The sockets that the node has offered in a ChannelMemory.
+    std::atomic<uint64_t> offer_count;
+    /// Increases while the job's pages move between nodes. The node predicts those moves from the steps and the
+    /// collectives that it takes part in.
+    std::atomic<uint64_t> page_event_count;
+
+    // Written by both.
+    alignas(SharedMemory::kAlignment) std::atomic<bool> have_channels_changed;
+    /// Some task sends its position to its neighbours by itself, and does not notify the node of it.
+    std::atomic<bool> has_direct_signals;
+    /// As `host_busy_nanoseconds` in wire::TaskTimes, up to `busy_update_time`.
+    std::atomic<uint64_t> busy_nanoseconds;
+    std::atomic<TimePoint> busy_update_time;
 
     // Written by whoever completes a round: the node, or on a job's only host the last task to arrive.
     /// The step that the barrier has released, or kNoLimit for a job with neighbours.
@@ -73,6 +96,11 @@ class TaskSegment {
     std::atomic<TimePoint> wait_start_time;
     /// When the task last called floe_should_yield.
     std::atomic<TimePoint> yield_poll_time;
+    /// As in PeerProgress.
+    std::atomic<uint64_t> collective_count;
+    std::atomic<uint64_t> neighbor_barrier_count;
+    /// The node increases it before it reads the task's output.
+    std::atomic<uint64_t> output_read_count;
   };
 
   static size_t compute_size(const wire::SegmentLayoutT& layout);
@@ -87,8 +115,16 @@ class TaskSegment {
   Header& get_header() const { return *header_; }
   Slot& get_slot(uint32_t task_index) const { return slots_[task_index]; }
 
+  static uint64_t pack_position(wire::TaskPosition position);
+  static wire::TaskPosition unpack_position(uint32_t task_index, uint64_t packed);
   wire::TaskPosition load_position(uint32_t task_index) const;
   void store_position(wire::TaskPosition position) const;
+  /// For a task on another node, whose position arrives by two paths. It never goes back to an earlier step.
+  void raise_remote_position(wire::TaskPosition position, bool may_be_in_same_step) const;
+  /// For a local task.
+  PeerProgress load_progress(uint32_t task_index) const;
+  /// Called before a message from another node may end a wait.
+  void update_busy_time(TimePoint now) const;
   /// Returns one of `neighbors` that keeps a task from beginning `step_index`.
   std::optional<uint32_t> find_awaited_neighbor(std::span<const uint32_t> neighbors, uint64_t step_index) const;
   /// The lowest step that a task may not begin, whatever its neighbours do.
@@ -110,6 +146,11 @@ class TaskSegment {
   bool complete_round_if_arrived() const;
   /// Makes no system call unless a task of `mask` sleeps.
   void wake_tasks(uint32_t mask = kAllTasksMask) const;
+  /// Has the node look at the memory of the channels.
+  void notify_of_channels() const {
+    header_->have_channels_changed = true;
+    memory_->notify_node();
+  }
 
  private:
   struct alignas(SharedMemory::kAlignment) Values {

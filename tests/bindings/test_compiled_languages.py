@@ -95,3 +95,7 @@ def test_sanitizer_build_runs_and_still_finds_bugs(installation, shared_cluster)
     socket = shared_cluster.get_socket(0)
     installation.run(program, "processes", socket=socket)
     assert "heap-buffer-overflow" in installation.run(program, "overflow", socket=socket, exit_code=1).stderr
+
+
+def test_fortran_exchanges_array_sections(installation, project, shared_cluster):
+    installation.run_job(shared_cluster.directory, "--name=sections", "--tasks=4", "--", project / "fortran_exchange")

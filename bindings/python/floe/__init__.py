@@ -16,6 +16,7 @@ from floe._errors import (
     RolledBackError,
     UnavailableError,
 )
+from floe._exchange import Exchange
 from floe._layout import RegionInfo
 from floe._restart import complete_save, get_restart_directory, should_save
 from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, read_array
@@ -27,6 +28,7 @@ __all__ = [
     "Client",
     "DisconnectedError",
     "Error",
+    "Exchange",
     "InvalidArgumentError",
     "NoSpaceError",
     "NotFoundError",

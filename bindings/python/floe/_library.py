@@ -68,6 +68,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_complete_save": [c_int, c_int],
     "floe_barrier": [c_int, c_void_p],
     "floe_neighbor_barrier": [c_int, c_void_p],
+    "floe_exchange": [c_int, c_void_p, c_char_p, c_size_t, c_char_p, c_size_t],
     "floe_allreduce": [c_int, c_void_p, c_void_p, c_size_t, c_int],
 }
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from floe._arrays import Array, get_address
 from floe._errors import InvalidArgumentError
+from floe._exchange import Exchange, Transfers
 from floe._file_buffers import FileBuffers
 from floe._library import TaskStruct, check_status, library
 
@@ -69,6 +70,15 @@ class Task:
         """Returns once each neighbour has made the same call."""
         flush_streams()
         check_status(library.floe_neighbor_barrier(self._get_address()))
+
+    def exchange(self, sends: Union[Transfers, Exchange] = (), receives: Transfers = ()) -> None:
+        """Copies between tasks, as floe_exchange does. Each argument has pairs of a task's index and an array of any
+        strides, whose elements count in C order. An Exchange stands for both arguments, and is faster."""
+        if not isinstance(sends, Exchange):
+            sends = Exchange(sends, receives)
+        elif receives:
+            raise InvalidArgumentError("an Exchange has its own receives")
+        check_status(library.floe_exchange(self._get_address(), *sends._arguments))
 
     @overload
     def allreduce(self, values: float, reduction: Reduction = Reduction.SUM) -> float:

@@ -7,6 +7,7 @@
 #include "base/descriptor_limit.h"
 #include "linux/mapping/client_page_table.h"
 #include "linux/mapping/shared_memory_registry.h"
+#include "linux/network/task_socket_registry.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
 #include "wire/task_protocol.h"
@@ -162,6 +163,8 @@ Result<> ClientSession::handle_request(const Packet& request) {
     complete_call(call_id, wire::encode_result(end_unmap()));
   } else if (envelope->type == wire::get_type_id<wire::OpenSharedMemoryRequestT>()) {
     complete_with_descriptors(share_memory(request));
+  } else if (envelope->type == wire::get_type_id<wire::TakeTaskSocketRequestT>()) {
+    complete_with_descriptors(take_task_socket(request));
   } else {
     request_handler_(client_, request, PendingReply(*this, call_id));
   }
@@ -210,6 +213,16 @@ Result<ipc::Descriptors> ClientSession::share_memory(const Packet& request) {
   const auto decoded = wire::decode<wire::OpenSharedMemoryRequestT>(request);
   FLOE_RETURN_IF_ERROR(decoded);
   return asio::use_service<SharedMemoryRegistry>(loop_.get_context()).share_memory(decoded->memory_id);
+}
+
+Result<ipc::Descriptors> ClientSession::take_task_socket(const Packet& request) {
+  const auto decoded = wire::decode<wire::TakeTaskSocketRequestT>(request);
+  FLOE_RETURN_IF_ERROR(decoded);
+  auto socket = asio::use_service<TaskSocketRegistry>(loop_.get_context()).take_socket(decoded->socket_id);
+  FLOE_RETURN_IF_ERROR(socket);
+  ipc::Descriptors descriptors;
+  descriptors.push_back(*std::move(socket));
+  return descriptors;
 }
 
 void ClientSession::complete_call(uint64_t call_id, Packet reply, ipc::Descriptors descriptors) {

@@ -42,6 +42,7 @@ class ClientSession : public AsyncScope {
   Result<> begin_unmap(const Packet& packet);
   Result<> end_unmap();
   Result<ipc::Descriptors> share_memory(const Packet& request);
+  Result<ipc::Descriptors> take_task_socket(const Packet& request);
   /// Does nothing if the call has already ended.
   void complete_call(uint64_t call_id, Packet reply, ipc::Descriptors descriptors = {});
   Result<ipc::Descriptors> accept_attach(const Packet& reply);

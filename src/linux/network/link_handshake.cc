@@ -133,6 +133,7 @@ Result<bool> LinkHandshake::exchange_hellos() {
     has_peer_hello_ = true;
     if (!dialed_peer_) {
       lane_ = peer_hello_.lane;
+      task_socket_id_ = peer_hello_.task_socket_id;
       write_hello(*authenticated_peer_);
     } else if (validate_hello()) {
       connection_->write(kHelloConfirmation);
@@ -163,8 +164,11 @@ Result<bool> LinkHandshake::read_hello() {
 }
 
 void LinkHandshake::write_hello(NodeId destination) {
-  Hello hello{
-      .incarnation = context_.incarnation, .destination = destination, .relay_target = relay_target_, .lane = lane_};
+  Hello hello{.incarnation = context_.incarnation,
+              .task_socket_id = task_socket_id_,
+              .destination = destination,
+              .relay_target = relay_target_,
+              .lane = lane_};
   context_.listening_address.copy(hello.address.data(), hello.address.size());
   connection_->write(view_bytes(hello));
 }
@@ -191,9 +195,15 @@ Result<EstablishedConnection> LinkHandshake::validate_hello() {
   if (peer == context_.self) {
     return make_error(kRefused, "the peer has this node's own id, {}", peer);
   }
-  return EstablishedConnection{
-      nullptr,           peer, lane_, hello.incarnation, std::move(address), dialed_peer_.has_value(), start_time_,
-      hello.relay_target};
+  return EstablishedConnection{nullptr,
+                               peer,
+                               lane_,
+                               hello.incarnation,
+                               std::move(address),
+                               dialed_peer_.has_value(),
+                               start_time_,
+                               hello.relay_target,
+                               task_socket_id_};
 }
 
 void LinkHandshake::finish(Result<EstablishedConnection> result) {

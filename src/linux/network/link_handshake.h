@@ -19,6 +19,7 @@ struct EstablishedConnection {
   TimePoint start_time;  ///< When this node began to dial or accepted the socket.
   /// For an accepted connection: the node to which the peer asks to be relayed, or kNone.
   NodeId relay_target;
+  uint64_t task_socket_id = 0;  ///< As in Hello.
 };
 
 /// Establishes one connection, on the event loop: TCP, TLS and the hellos. It must be owned by a
@@ -32,6 +33,10 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
 
   /// With a `relay_target`, `peer` only relays, and the result is a connection to that node.
   void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
+  void dial_task_socket(NodeId peer, const std::string& address, uint64_t socket_id) {
+    task_socket_id_ = socket_id;
+    dial(peer, Lane::kControl, address);
+  }
   /// Learns which process of `peer` listens at `address`. That process does not use the connection.
   void identify(NodeId peer, const std::string& address) { dial(peer, Lane::kControl, address, peer); }
   /// The same through `relay`, which connects to the address that it knows for `peer`.
@@ -65,6 +70,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   std::string dialed_host_;
   asio::ip::address dialed_address_;
   NodeId relay_target_ = NodeId::kNone;
+  uint64_t task_socket_id_ = 0;
   Lane lane_ = Lane::kControl;
   bool is_relayed_identification_ = false;
   bool has_started_tls_ = false;

@@ -31,7 +31,9 @@ struct Hello {
   uint32_t magic = kLinkMagic;
   uint32_t version = kLinkProtocolVersion;  ///< Every version begins with `magic` and `version`.
   uint64_t incarnation = 0;                 ///< Random for each process.
-  NodeId destination = NodeId::kNone;       ///< The source is named by its certificate.
+  /// If not 0, the TLS session ends after the hellos, and the connection becomes this TaskSocket.
+  uint64_t task_socket_id = 0;
+  NodeId destination = NodeId::kNone;  ///< The source is named by its certificate.
   /// If set, `destination` is a relay. After the hellos it forwards the TCP stream, outside this TLS session, to this
   /// node, with which the dialer then runs a second handshake. If it is `destination`, the connection ends
   /// after the hellos.
@@ -41,7 +43,7 @@ struct Hello {
   /// No connection is established on a path that drops large packets.
   std::array<char, kPaddingSize> padding{};
 };
-static_assert(sizeof(Hello) == 9496);
+static_assert(sizeof(Hello) == 9504);
 
 /// Tells the acceptor that its hello has arrived. It ends its TLS record.
 inline constexpr std::array kHelloConfirmation{std::byte{1}};

@@ -166,6 +166,15 @@ Result<bool> TlsConnection::continue_handshake() {
   return result == 1;
 }
 
+Result<> TlsConnection::export_secret(std::span<std::byte> secret) const {
+  constexpr std::string_view kLabel = "EXPERIMENTAL floe task socket";
+  if (SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(secret.data()), secret.size(),
+                                 kLabel.data(), kLabel.size(), nullptr, 0, 0) != 1) {
+    return Error{ErrorCode::kSystem, "cannot export the keys of a task socket"};
+  }
+  return Ok{};
+}
+
 Result<NodeId> TlsConnection::get_peer() const { return get_certificate_node(SSL_get0_peer_certificate(ssl_.get())); }
 
 void TlsConnection::start_batching(asio::io_context& context) {

@@ -49,6 +49,8 @@ class TlsConnection {
   Result<bool> continue_handshake();
   /// Returns the node that the peer's verified certificate names.
   Result<NodeId> get_peer() const;
+  /// Fills `secret` with bytes that only the two ends can derive, and that no key of this session depends on.
+  Result<> export_secret(std::span<std::byte> secret) const;
 
   /// Moves the socket to `context`, and changes the keys. Both ends call it after the same records. Until this call,
   /// `read` takes exactly the records that it needs from the socket; afterwards it decrypts only what `receive` has

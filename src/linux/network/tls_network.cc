@@ -15,6 +15,7 @@
 #include "linux/network/link_listener.h"
 #include "linux/network/peer_admission.h"
 #include "linux/network/socket_forwarder.h"
+#include "linux/network/task_socket_registry.h"
 #include "linux/worker_pool.h"
 
 namespace floe {
@@ -107,6 +108,11 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     context_.receive_throttle.set_rate(bytes_per_second);
   }
   uint64_t get_rate_limit() const override { return context_.send_throttle.get_rate(); }
+
+  bool has_task_sockets() const override { return get_rate_limit() == 0; }
+  Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t socket_id) override {
+    return task_sockets_.open_socket(peer, get_peer(peer).shared.address, socket_id);
+  }
 
   const std::string& get_address() const override { return context_.listening_address; }
 
@@ -310,6 +316,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
 
   void handle_accepted(EstablishedConnection established, const asio::ip::address& source) {
     const NodeId peer = established.peer;
+    if (established.task_socket_id != 0) {
+      return task_sockets_.add_accepted(std::move(established)).detach();
+    }
     if (established.relay_target == context_.self) {
       return;  // See LinkHandshake::identify.
     }
@@ -348,6 +357,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   std::minstd_rand random_{context_.incarnation};
   std::deque<Worker> workers_;  // Their contexts outlive the sockets and timers of `peers_`.
   absl::node_hash_map<NodeId, Peer> peers_;
+  TaskSocketOpener task_sockets_{context_};
   std::shared_ptr<LinkListener> listener_;
   WorkerPool revocation_writer_;
   bool is_saving_revocations_ = false;

@@ -47,6 +47,7 @@ class PipeReader : public AsyncScope {
     if (!pipe_.is_open() || ::ioctl(pipe_.native_handle(), FIONREAD, &byte_count) != 0 || byte_count == 0) {
       return 0;
     }
+    callbacks_.on_read_start();
     std::string text(byte_count, '\0');
     text.resize(std::max<ssize_t>(0, ::read(pipe_.native_handle(), text.data(), text.size())));
     callbacks_.on_output(is_stderr_, text);

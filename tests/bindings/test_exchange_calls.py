@@ -1,0 +1,91 @@
+"""The matching rules of floe_exchange, from Python. Tasks 0 and 1 share a node with 6 tasks, and not with 3."""
+
+import itertools
+import textwrap
+
+import pytest
+
+TEMPLATE = """
+import floe, numpy as np
+client = floe.connect()
+{setup}
+def run_step(task):
+    next, previous = (task.index + 1) % task.count, (task.index - 1) % task.count
+    word = np.zeros(1)
+{step}
+    return floe.Step.DONE if task.step_index == 1 else floe.Step.NEXT
+client.run_task(run_step)
+"""
+JOB_NUMBERS = itertools.count()
+
+
+@pytest.fixture(params=[3, 6], ids=["remote", "local"])
+def run_job(request, installation, shared_cluster):
+    def run(step, setup="", exit_code=0):
+        source = TEMPLATE.format(setup=setup, step=textwrap.indent(textwrap.dedent(step), "    "))
+        options = [f"--name=exchange{next(JOB_NUMBERS)}", f"--tasks={request.param}"]
+        command = ["--", installation.python, "-c", source]
+        return installation.run_job(shared_cluster.directory, *options, *command, exit_code=exit_code)
+
+    return run
+
+
+def test_views_overlaps_and_one_way_calls(run_job):
+    run_job("""
+        make_field = lambda index: np.arange(210.0).reshape(5, 6, 7) + 1000 * index
+        field, source = make_field(task.index), make_field(previous)
+        for key in [np.s_[1], np.s_[:, :, 2], np.s_[::-2, 1:5, 3:], np.s_[:, 2:2], np.s_[::2, ::2, ::3]]:
+            ghosts = np.zeros((5, 6, 7), order="F")
+            task.exchange({next: field[key]}, [(previous, ghosts[key])])
+            assert (ghosts[key] == source[key]).all() and ghosts.sum() == source[key].sum()
+        large = np.arange(300000) + task.index
+        task.exchange(floe.Exchange([(next, large)], [(previous, large[::-1])]))
+        assert (large[::-1] == np.arange(300000) + previous).all()
+        task.exchange([(task.index, field[:-1])], [(task.index, field[1:])])
+        assert (field[1:] == make_field(task.index)[:-1]).all()
+        task.exchange(sends=[(next, word + task.index)])
+        task.barrier()
+        task.exchange(receives=[(previous, word)])
+        assert word[0] == previous
+    """)
+
+
+def test_invalid_transfers_are_refused_with_no_effect(run_job):
+    result = run_job("""
+        other = (task.index + 2) % task.count if task.count > 3 else task.count
+        for receives in [[(task.count, word)], [(other, word)], [(-1, word)], [(next, np.broadcast_to(word, 3))]]:
+            try:
+                task.exchange([(next, word)], receives)
+            except floe.InvalidArgumentError:
+                print("refused")
+        task.exchange([(next, word)], [(previous, word)])
+    """, setup="index, count = client.get_task_identity(); client.set_neighbors([(index + 1) % count])")
+    assert result.stdout.count("refused") in (2 * 4 * 3, 2 * 4 * 6)
+
+
+def test_different_counts_fail_the_job(run_job):
+    step = """
+        if task.index < 2:
+            task.exchange(*[[(1, np.zeros(3))], []] if task.index == 0 else [[], [(0, np.zeros(2))]])
+    """
+    errors = run_job(step, exit_code=1).stderr
+    assert (
+        "sent 24 bytes to task 1 in floe_exchange, but task 1 expected 16 bytes" in errors
+        or "expected 16 bytes from task 0 in floe_exchange, but task 0 sent 24 bytes" in errors
+    )
+
+
+@pytest.mark.parametrize("call, peer_action, reason", [
+    ("receives=[(1, word)]", "pass", "ended its step"),
+    ("sends=[(1, word)]", "pass", "ended its step"),
+    ("sends=[(1, np.zeros(10**6))]", "return floe.Step.DONE", "ended its step"),
+    ("receives=[(1, word)]", "task.barrier()", "called a collective"),
+])
+def test_peer_that_omits_its_call_fails_the_job(run_job, call, peer_action, reason):
+    step = f"""
+        if task.index == 0:
+            task.exchange({call})
+        else:
+            {peer_action}
+    """
+    assert f"called floe_exchange with task 1, which {reason} instead" in run_job(step, exit_code=1).stderr
