@@ -28,6 +28,7 @@ class ProcessLauncherTest : public testing::Test {
 
   Result<> launch(const TaskCommand& command) {
     TaskCallbacks callbacks{[this](bool is_stderr, std::string_view text) { (is_stderr ? errors : output) += text; },
+                            [] {},
                             [this](ExitStatus status) {
                               process.reset();
                               exit.set(status);
