@@ -127,6 +127,7 @@ int main(int argc, char** argv) {
       {"12-even-slow", 12, 3, 25, 56, 12, 1, true},
       {"64-even-10x", 64, 3, 25, 3000, 64},
       {"1000-even", 1000, 3, 25, 2400, 1000},
+      {"1000-zipf", 1000, 3, 25, 1200, 1000, 1, false, true},
       {"1gbe-hot1", 64, 150, 125, 1000, 1},
       {"1gbe-even", 16, 150, 125, 3750, 16},
       {"1gbe-zipf", 16, 150, 125, 1500, 16, 1, false, true},
@@ -134,6 +135,11 @@ int main(int argc, char** argv) {
       {"10gbe-even", 16, 150, 1250, 3750, 16},
       {"3gbe-even", 16, 150, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
       {"3gbe-4-even", 4, 150, 340, 3000, 4, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
+      {"10gbe-ssd-hot1", 64, 150, 1250, 3000, 1, 1, false, false, std::chrono::microseconds(300), 256 << 20},
+      {"10gbe-ssd-zipf", 16, 150, 1250, 4000, 16, 1, false, true, std::chrono::microseconds(300), 256 << 20},
+      {"10gbe-ssd-even", 16, 150, 1250, 3750, 16, 1, false, false, std::chrono::microseconds(300), 256 << 20},
+      {"25gbe-nvme-even", 16, 2000, 3125, 8000, 16, 1, false, false, std::chrono::microseconds(300), 256 << 20},
+      {"25gbe-nvme-hot1", 16, 2000, 3125, 4000, 1, 1, false, false, std::chrono::microseconds(300), 256 << 20},
       // A disk that is limited to 250 operations a second, of which a sync takes 10.
       {"3gbe-slow-sync", 16, 135, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(40), 256 << 20},
   };

@@ -91,7 +91,52 @@ A relay doubles the first two, and is the difference from the even case. It stay
 | Kernel TLS | The test kernel lacks it. |
 | A record layer of our own, which would save three copies | Not built: at most 0.4 s, for a hand-written part of TLS. |
 
+## Records, relays and windows
+
+The next targets were 2.0 CPU seconds a GB for a freeze, 4.5 GB/s from one node on 8 cores, and 2.4 CPU seconds for reading back. **All three are missed in these runs.**
+They are `freeze_cpu.py --directory /dev/shm` on 8 cores that compilers also used, at a load average of 70 to 110. Equal runs differed by up to 40%, so
+the shares of a profile say more than the totals, and the rates say nothing.
+
+| CPU s/GB on all nodes, each run | Freeze, hot | Freeze, even | Read, hot | Read, even |
+|---|---|---|---|---|
+| Before | 6.8, 6.3 | 8.0 | 4.0, 4.5 | 6.6 |
+| Only the records of `src/tls` | 6.5 | 4.9 | 3.2 | 5.4 |
+| And the two rules below | 3.7, 3.2 | | 3.5, 3.5 | |
+| With an earlier form of the window's rule | 4.3 | 4.7, 6.1, 6.6 | 4.3 | 5.3, 6.9, 6.5 |
+
+The first and third rows' hot runs were alternated.
+
+**Records.** OpenSSL 3.0 has no VAES, and copies a record into its own buffer, into the BIO and out again. `src/tls` encrypts from a packet into the
+socket's buffer, and decrypts from there into a packet, with libipsec-mb. A record for each fragment would leave TLS 1.3's format, whose records have at
+most 16 KiB. It is not needed for that single pass, and standard records let a test exchange them with a real OpenSSL session. The key changes after
+a fixed number of records, since a KeyUpdate message would be the only other type of record. libipsec-mb exists only for x86-64, so OpenSSL's
+cipher remains for other processors.
+
+**Relays.** A stripe that waited for a processor counted as waiting for the link. The time of its encoding is now left out. On loopback without a rate limit
+no stripe is relayed, since all nodes share the limit, which is the processors. That took the hot freeze from 6.5 to 4.3, in one pair of runs. It gains nothing on separate
+machines, where a relay still uses an idle node's processor to relieve the writer's link.
+
+**Windows.** First touches of buffers were 17% of an even freeze, since every writer queued 400 ms of stripes. With fast syncs, many writers now keep
+16 MiB or 50 ms each. The simulated queue of a writer fell from 50 to 10 MB, and that share to 12%. Over the roofline, `25gbe-nvme-even` went from 1.12 to 1.08,
+`10gbe-ssd-even` from 1.03 to 1.02, and `10gbe-ssd-zipf` from 1.01 to 1.05. A lone writer keeps its window, since a busy machine's scheduling delays would otherwise limit its rate.
+
+| What failed | Result |
+|---|---|
+| Fragments of 1 MiB, to halve the wake-ups | An even freeze took 5.8, 6.9 and 6.4 against 4.7, 6.1 and 6.6. `10gbe-hot1` went from 1.12 to 1.34 times its roofline, since its window then has 8 stripes. |
+| A lasting mapping of the frames in place of `pread` | For each GiB, `pread` took 0.24 to 0.32 s. Populating and copying took 0.24 to 0.29, and unmapping 0.06 more. Only a mapping that is populated already is faster, at 0.16 to 0.19, and populating it would slow first touches by as much. |
+
+| What remains, in % of a hot node's cluster | Freeze | Read |
+|---|---|---|
+| tmpfs, which a disk's DMA replaces | 20 | 8 |
+| `send` and `recv` on loopback | 17 | 15 |
+| AES-GCM | 12 | 10 |
+| Copying from the frames; filling and mapping them | 9 | 26 |
+| Checksums and parity | 4 | 2 |
+| The event loops | 17 | 18 |
+
 ## Open
 
-- 3 GB/s has not been shown in either direction: the machine had neither the idle cores nor the disk.
-- `UFFDIO_CONTINUE` takes 0.22 s of the loop for each GB that is read back. Moving it to the pool would make `map` asynchronous.
+- These changes have not been measured on an idle machine.
+- The store alone freezes 1,000 nodes with Zipf skew in 1.06 times the roofline (`store_benchmark 1000-zipf`). So the 1.5 of 1,000 processes on one machine
+  has another cause, which was not profiled.
+- A freeze could encrypt straight from the frames, which no client writes then. That would save the copy and the writer's buffers.

@@ -93,6 +93,9 @@ class Network {
 
   /// The configured limit of each direction in bytes per second, or 0 for none. It may change at any time.
   virtual uint64_t get_rate_limit() const { return 0; }
+  /// Whether this node's packets pass a port or a rate limit of its own. On loopback only the processors limit them,
+  /// which all nodes share.
+  virtual bool has_own_link() const { return true; }
 
   /// Whether tasks may have sockets of their own. A rate limit would not apply to those.
   virtual bool has_task_sockets() const { return false; }

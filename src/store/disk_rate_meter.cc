@@ -188,10 +188,12 @@ double DiskRateMeter::get_rate() const {
                   (static_cast<double>(batch_bytes_ + batch_read_bytes_) + rate_ * kBatchSeconds) / elapsed);
 }
 
-double DiskRateMeter::get_batch_seconds() const {
+double DiskRateMeter::get_efficient_batch_seconds() const {
   const double sync_fraction = rate_ < kSlowDiskRate ? kMaxSlowDiskSyncFraction : kMaxSyncFraction;
-  return std::clamp(sync_seconds_ / sync_fraction, kBatchSeconds, kMaxBatchSeconds);
+  return std::min(sync_seconds_ / sync_fraction, kMaxBatchSeconds);
 }
+
+double DiskRateMeter::get_batch_seconds() const { return std::max(get_efficient_batch_seconds(), kBatchSeconds); }
 
 uint64_t DiskRateMeter::get_batch_size_limit() const {
   return static_cast<uint64_t>(

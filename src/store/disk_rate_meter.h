@@ -41,6 +41,8 @@ class DiskRateMeter : public AsyncScope {
   double get_rate() const;
   /// Long enough to amortize a sync, and short enough not to delay other users of the disk for long.
   double get_batch_seconds() const;
+  /// The time of the shortest batch beside which a sync is negligible.
+  double get_efficient_batch_seconds() const;
   uint64_t get_batch_size_limit() const;
 
  private:

@@ -78,7 +78,7 @@ class FragmentStorage : public AsyncScope {
 
   // The rest is for the Store.
 
-  Duration get_batch_duration() const { return from_seconds(rate_meter_.get_batch_seconds()); }
+  Duration get_batch_duration() const { return from_seconds(rate_meter_.get_efficient_batch_seconds()); }
   /// The bytes that are accepted but not yet synced.
   uint64_t get_backlog_bytes() const { return backlog_bytes_; }
   uint64_t get_free_bytes(Source source = Source::kNewStripe) const;

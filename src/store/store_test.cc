@@ -87,6 +87,27 @@ TEST(StoreTest, HotWriterSendsEachByteOnceAndMeetsItsDrainRate) {
   EXPECT_THAT(cluster.get_store(16).get_drain_rate(), testing::AllOf(testing::Gt(9e6), testing::Lt(11e6)));
 }
 
+TEST(StoreTest, ManyWritersKeepShortQueuesAtDisksWithFastSyncs) {
+  constexpr size_t kNodeCount = 10;
+  sim::WorldOptions options;
+  options.disk.bytes_per_second = 300'000'000;
+  options.disk.sync_latency = 300us;
+  options.network.bytes_per_second = 3'000'000'000;
+  SimulatedCluster cluster(kNodeCount, options);
+  ASSERT_TRUE(cluster.probe_drain_rates());
+  const Buffer pages = make_random_bytes(96 << 20, 1);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    cluster.flush_pages(index, pages).detach();
+  }
+  const uint64_t initial_written_bytes = cluster.get_written_bytes();
+  const sim::TrafficCounters& sent = cluster.world.get_machine(0).network.get_sent();
+  const uint64_t initial_sent_bytes = sent.byte_count;
+  cluster.world.scheduler.run_for(250ms);
+  // A node sends nine tenths of its fragments, and has a tenth of all that the disks have taken.
+  const uint64_t completed_bytes = (cluster.get_written_bytes() - initial_written_bytes) / kNodeCount;
+  EXPECT_LT((sent.byte_count - initial_sent_bytes) * kNodeCount / (kNodeCount - 1), completed_bytes + (24 << 20));
+}
+
 TEST(StoreTest, SecondProbeRaisesOnlyTheRateOfALoneWriter) {
   SimulatedCluster cluster(16, make_slow_options());
   Store& store = cluster.get_store(0);

@@ -152,7 +152,6 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
     }
     const auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
     if (completion) {
-      has_waited_for_link_ = completion->latency > 2 * completion->disk_latency;
       selector_.record_disk_latency(completion->disk_latency);
       window_.complete_stripe(*completion);
       window_.set_competitors(selector_.get_competitors());
@@ -206,6 +205,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   selector_.add_load(relay.value_or(client_.get_self()), target);
   std::vector<Blocks> fragments = co_await compute_.run_if_large<std::vector<Blocks>>(pages.size(), std::move(encode));
   selector_.remove_load(relay.value_or(client_.get_self()), target);
+  const TimePoint send_time = clock_.now();
   if (relay) {
     request.message.checksums = list_checksums(fragments);
   }
@@ -232,6 +232,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   if (!unsynced_holders.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "node {} did not sync its fragment", unsynced_holders.front());
   }
+  has_waited_for_link_ = clock_.now() - send_time > 2 * completion.disk_latency;
   co_return completion;
 }
 
@@ -252,8 +253,8 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
   const double rate = window_.has_sampled_path() ? *window_.get_path_rate() / kLinkLimitedFraction : get_disk_rate();
   const bool is_link_limited =
       has_waited_for_link_ || get_probed_link_rate() < amplification * std::min(rate, get_disk_rate());
-  if (!is_link_limited || window_.get_in_flight_bytes() <= request.payload.size() ||
-      request.message.holders.size() <= kMaxParityCount) {
+  if (!is_link_limited || !router_.get_network().has_own_link() ||
+      window_.get_in_flight_bytes() <= request.payload.size() || request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
   }
   return selector_.choose_relay(request.message.holders, window_.get_pending_bytes());

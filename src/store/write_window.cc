@@ -10,6 +10,10 @@ namespace floe::store {
 namespace {
 
 constexpr Duration kTargetLatency = 400ms;
+/// The target of a window above kLargeWindowSize, among kSaturatingWriterCount writers. If syncs are fast, a longer
+/// queue adds no throughput, but each of its bytes takes new memory on the writer and on a holder.
+constexpr Duration kLargeWindowTargetLatency = 50ms;
+constexpr uint64_t kLargeWindowSize = uint64_t{16} << 20;
 /// A disk's batches are full only if a stripe may wait for the batch before its own, and for its own.
 constexpr double kTargetBatchCount = 2.5;
 /// A writer that is behind its competitors has a longer target, by up to this factor, so that all finish together.
@@ -42,9 +46,9 @@ void WriteWindow::set_competitors(const Competitors& competitors) {
   const double weight =
       own_bytes * static_cast<double>(writer_count) / (own_bytes + static_cast<double>(competitors.pending_bytes));
   target_factor_ = std::clamp(weight, 1 / kMaxTargetFactor, kMaxTargetFactor);
-  const bool is_saturated = writer_count >= kSaturatingWriterCount;
-  min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (is_saturated ? 1 : 0);
-  if (is_saturated && weight < kMinorWriterWeight && stripe_count_ <= kPipelineStripeCount + 1) {
+  is_saturated_ = writer_count >= kSaturatingWriterCount;
+  min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (is_saturated_ ? 1 : 0);
+  if (is_saturated_ && weight < kMinorWriterWeight && stripe_count_ <= kPipelineStripeCount + 1) {
     stripe_count_ = min_stripe_count_ = 1;
   }
   capacity_.notify_all();
@@ -67,6 +71,7 @@ void WriteWindow::reset_if_idle() {
   if (in_flight_bytes_ == 0 && (stripe_count_ == 0 || clock_.now() - last_completion_time_ > kIdleResetDelay)) {
     stripe_count_ = kInitialStripeCount;
     min_stripe_count_ = 0;
+    is_saturated_ = false;
     reset_time_ = clock_.now();
   }
 }
@@ -94,8 +99,11 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
 void WriteWindow::complete_stripe(const Completion& completion) {
   const bool is_window_full = capacity_.has_waiters() || in_flight_bytes_ >= get_size();
   const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
-  const Duration target_latency = from_seconds(
-      target_factor_ * std::max(to_seconds(kTargetLatency), kTargetBatchCount * to_seconds(completion.batch_duration)));
+  const Duration min_target_latency =
+      is_saturated_ && get_size() > kLargeWindowSize ? kLargeWindowTargetLatency : kTargetLatency;
+  const Duration target_latency =
+      from_seconds(target_factor_ *
+                   std::max(to_seconds(min_target_latency), kTargetBatchCount * to_seconds(completion.batch_duration)));
   if (completion.latency > target_latency) {
     stripe_count_ = std::max(kInitialStripeCount, stripe_count_ - step / 2);
   } else if (is_window_full && get_size() < size_limit_) {

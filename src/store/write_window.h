@@ -20,7 +20,7 @@ class WriteWindow : public AsyncScope {
     Duration latency{};
     /// The part of `latency` that the stripe waited for a disk.
     Duration disk_latency{};
-    /// The mean time that its holders need for a full batch.
+    /// The mean time that its holders need for a batch that repays its sync.
     Duration batch_duration{};
     /// Whether its holders had fragments of other writers queued.
     bool is_contended = false;
@@ -92,6 +92,7 @@ class WriteWindow : public AsyncScope {
   std::optional<Sample> sample_;
   std::optional<double> path_rate_;
   bool has_sampled_path_ = false;
+  bool is_saturated_ = false;  ///< Enough nodes of the set write to keep its disks busy.
 };
 
 }  // namespace floe::store

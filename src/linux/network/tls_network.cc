@@ -108,6 +108,7 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     context_.receive_throttle.set_rate(bytes_per_second);
   }
   uint64_t get_rate_limit() const override { return context_.send_throttle.get_rate(); }
+  bool has_own_link() const override { return get_rate_limit() != 0 || !context_.source_address.is_loopback(); }
 
   bool has_task_sockets() const override { return get_rate_limit() == 0; }
   Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t socket_id) override {

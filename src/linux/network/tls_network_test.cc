@@ -253,6 +253,11 @@ TEST_F(TlsNetworkTest, MemberAddressReplacesTheConnectionToASecondNodeWithTheId)
   check_exchange([] {});
 }
 
+TEST_F(TlsNetworkTest, LoopbackIsALinkOnlyUnderARateLimit) {
+  EXPECT_FALSE(start_node(0).network->has_own_link());
+  EXPECT_TRUE(start_node(1, 100'000'000).network->has_own_link());
+}
+
 TEST_F(TlsNetworkTest, DisconnectDiscardsQueuedPackets) {
   start_node(0);
   start_node(1);
