@@ -1,5 +1,7 @@
 #include "cli/cut_commands.h"
 
+#include <fmt/chrono.h>
+
 #include <ranges>
 
 #include "base/groups.h"
@@ -13,9 +15,21 @@ namespace {
 
 constexpr size_t kMaxProblemLineCount = 20;
 
+/// Returns ", TIME (CAUSE)" in the local time zone, or nothing for a cut of an earlier release.
+std::string format_time_and_cause(const wire::CutSummaryT& cut) {
+  const std::time_t time = cut.unix_seconds;
+  std::tm local_time{};
+  if (cut.cause == wire::CutCause::kUnknown || localtime_r(&time, &local_time) == nullptr) {
+    return "";
+  }
+  return fmt::format(", {:%Y-%m-%d %H:%M:%S} ({})", local_time, get_name(cut.cause));
+}
+
 Json convert_summary_to_json(const wire::CutSummaryT& cut) {
   return {{"id", cut.id},
           {"kind", get_name(cut.kind)},
+          {"cause", cut.cause == wire::CutCause::kUnknown ? Json() : Json(get_name(cut.cause))},
+          {"unix_seconds", cut.unix_seconds == 0 ? Json() : Json(cut.unix_seconds)},
           {"generation", cut.generation},
           {"groups", format_groups(cut.groups)},
           {"pinned", cut.is_pinned},
@@ -96,10 +110,12 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
                 .json = {{"cuts", convert_to_json_array(reply->cuts, convert_summary_to_json)},
                          {"last_cut", convert_cut_to_json(reply->last_cut)}}};
   for (const auto& cut : reply->cuts) {
-    report.text += fmt::format("cut {}: {} of generation {}, {}{}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
-                               cut->is_partial ? fmt::format("only {}, ", describe_groups(cut->groups)) : "",
-                               format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
-                               cut->is_abandoned ? ", abandoned by a restore" : "");
+    report.text += fmt::format(
+        "cut {}: {} of generation {}{}, {}{}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
+        format_time_and_cause(*cut),
+        cut->is_partial || cut->groups != GroupScope{kDefaultGroup} ? describe_groups(cut->groups) + ", " : "",
+        format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
+        cut->is_abandoned ? ", abandoned by a restore" : "");
     for (const auto& job : cut->jobs) {
       report.text += fmt::format("  {}\n", describe_job(*job));
     }

@@ -122,12 +122,33 @@ std::string format_jobs(const wire::StatusReplyT& status) {
   return join_rows(rows);
 }
 
+std::string format_group_rows(const wire::StatusReplyT& status) {
+  std::vector<std::string> rows;
+  if (!status.unsaved_groups.empty()) {
+    rows.push_back(
+        fmt::format("the alarm has not saved the last writes of {}", describe_groups(status.unsaved_groups)));
+  }
+  for (const auto& group : status.groups) {
+    std::vector<std::string> jobs;
+    for (const auto& job : status.jobs) {
+      if (job->group == group->name) {
+        jobs.push_back(job->name);
+      }
+    }
+    rows.push_back(fmt::format("group {} has {}{}{}", format_group(group->name),
+                               group->last_cut == kNoCut ? "no cut" : fmt::format("last cut {}", group->last_cut),
+                               jobs.empty() ? "" : "; jobs: ", fmt::join(jobs, ", ")));
+  }
+  return status.groups.size() > 1 ? join_rows(rows) : "";
+}
+
 }  // namespace
 
 std::string get_name(wire::ClusterState state) { return convert_enumerator_name(wire::EnumNameClusterState(state)); }
 std::string get_name(wire::NodeState state) { return convert_enumerator_name(wire::EnumNameNodeState(state)); }
 std::string get_name(wire::JobState state) { return convert_enumerator_name(wire::EnumNameJobState(state)); }
 std::string get_name(wire::CutKind kind) { return convert_enumerator_name(wire::EnumNameCutKind(kind)); }
+std::string get_name(wire::CutCause cause) { return convert_enumerator_name(wire::EnumNameCutCause(cause)); }
 std::string get_name(wire::CutOutcome outcome) { return convert_enumerator_name(wire::EnumNameCutOutcome(outcome)); }
 
 std::vector<NodeId> select_nodes(const wire::StatusReplyT& status, wire::NodeState state) {
@@ -172,26 +193,6 @@ std::string format_node_table(const wire::StatusReplyT& status, size_t max_row_c
                         status.nodes.size() - nodes.size());
   }
   return text;
-}
-
-static std::string format_group_rows(const wire::StatusReplyT& status) {
-  std::vector<std::string> rows;
-  if (!status.unsaved_groups.empty()) {
-    rows.push_back(
-        fmt::format("the alarm has not saved the last writes of {}", describe_groups(status.unsaved_groups)));
-  }
-  for (const auto& group : status.groups) {
-    std::vector<std::string> jobs;
-    for (const auto& job : status.jobs) {
-      if (job->group == group->name) {
-        jobs.push_back(job->name);
-      }
-    }
-    rows.push_back(fmt::format("group {} has {}{}{}", format_group(group->name),
-                               group->last_cut == kNoCut ? "no cut" : fmt::format("last cut {}", group->last_cut),
-                               jobs.empty() ? "" : "; jobs: ", fmt::join(jobs, ", ")));
-  }
-  return status.groups.size() > 1 ? join_rows(rows) : "";
 }
 
 std::string format_overview(const wire::StatusReplyT& status) {

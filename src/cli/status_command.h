@@ -14,6 +14,7 @@ std::string get_name(wire::ClusterState state);
 std::string get_name(wire::NodeState state);
 std::string get_name(wire::JobState state);
 std::string get_name(wire::CutKind kind);
+std::string get_name(wire::CutCause cause);
 std::string get_name(wire::CutOutcome outcome);
 
 /// Returns the nodes in `state`, in ascending order.

@@ -18,6 +18,8 @@ class Clock {
   virtual ~Clock() = default;
 
   virtual TimePoint now() const = 0;
+  /// The wall-clock time, which may jump, and so is only for reports. A virtual clock starts at the Unix epoch.
+  virtual Duration get_unix_time() const { return now().time_since_epoch(); }
   /// Runs `callback` once on the event loop, after at least `delay`.
   virtual TimerId schedule(Duration delay, Callback callback) = 0;
   /// Destroys the callback without running it. Does nothing if it has run.

@@ -84,11 +84,12 @@ bool has_tasks(const LeaderContext& context) {
 }
 
 CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline,
-                       GroupScope groups)
+                       GroupScope groups, wire::CutCause cause)
     : context_(context),
       stops_(stops),
       store_(store),
       groups_(std::move(groups)),
+      cause_(cause),
       deadline_(deadline),
       wait_deadline_(deadline),
       total_wait_time_(get_remaining_time()) {}
@@ -210,6 +211,7 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
     capture = restart_on_silence(std::move(capture));
   }
   Roots roots = co_await std::move(capture);
+  const auto capture_time = std::chrono::duration_cast<std::chrono::seconds>(context_.clock.get_unix_time());
   if (has_captured_unheld_job_ &&
       (kind == wire::CutKind::kCheckpoint || (!is_awaiting_jobs_ && get_remaining_wait_time(kind) > 0s))) {
     is_preempted_ = true;
@@ -230,6 +232,9 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
     add_files_of_omitted_nodes(context_, nodes_, saved.part);
     add_unflushed_files(saved.part, saved.part.unsynced_files);
     saved.part.id = *cut_;
+    saved.part.cause =
+        kind == wire::CutKind::kFreeze && is_alarm_state(stops_.get_freeze_state()) ? wire::CutCause::kAlarm : cause_;
+    saved.part.unix_seconds = capture_time.count();
     saved.part.is_partial = !omitted_groups_.empty();
     saved.part.is_freeze = kind == wire::CutKind::kFreeze && !saved.part.is_partial;
   }

@@ -26,7 +26,7 @@ class CutAttempt : public AsyncScope {
  public:
   /// Every phase gives up at `deadline`. A freeze that does not save all `groups` leaves the cluster unfrozen.
   CutAttempt(const LeaderContext& context, StopController& stops, Store& store, TimePoint deadline,
-             GroupScope groups = {});
+             GroupScope groups = {}, wire::CutCause cause = wire::CutCause::kRequest);
   ~CutAttempt();
 
   Future<wire::CutReplyT> save_cut(wire::CutKind kind, bool is_alarm);
@@ -112,6 +112,7 @@ class CutAttempt : public AsyncScope {
   StopController& stops_;
   Store& store_;
   GroupScope groups_;
+  wire::CutCause cause_;
   TimePoint deadline_;
   TimePoint wait_deadline_;
   Duration total_wait_time_;

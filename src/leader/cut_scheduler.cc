@@ -147,7 +147,7 @@ std::string CutScheduler::describe_overdue_checkpoint() const {
   return description;
 }
 
-Future<wire::CutReplyT> CutScheduler::checkpoint_groups(GroupScope groups, TimePoint deadline) {
+Future<wire::CutReplyT> CutScheduler::checkpoint_groups(GroupScope groups, wire::CutCause cause, TimePoint deadline) {
   const ClusterRecord& record = context_.get_record();
   if (groups.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument, "a checkpoint saves one group or all, not {}", groups.size());
@@ -155,8 +155,8 @@ Future<wire::CutReplyT> CutScheduler::checkpoint_groups(GroupScope groups, TimeP
   if (!groups.empty() && !has_group(record, groups.front())) {
     return make_error(ErrorCode::kNotFound, "{:.100} has no region and no job", describe_groups(groups));
   }
-  return groups.empty() || record.groups.empty() ? checkpoint(std::move(groups), context_.clock.now(), deadline)
-                                                 : find_or_add_checkpointer(groups.front()).save_cut(deadline);
+  return groups.empty() || record.groups.empty() ? checkpoint(std::move(groups), cause, context_.clock.now(), deadline)
+                                                 : find_or_add_checkpointer(groups.front()).save_cut(cause, deadline);
 }
 
 Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
@@ -165,7 +165,7 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
   const TimePoint deadline = context_.clock.now() + timeout;
   Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze
                                         ? freeze(deadline, request.is_alarm)
-                                        : checkpoint_groups(request.groups, deadline);
+                                        : checkpoint_groups(request.groups, request.cause, deadline);
   const Result<wire::CutReplyT> reply = co_await with_timeout(context_.clock, std::move(pending), timeout).as_result();
   if (reply.has_error(ErrorCode::kTimeout) && request.kind == wire::CutKind::kCheckpoint && !is_committing()) {
     co_return wire::CutReplyT{
@@ -197,7 +197,8 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
   co_return std::move(reply);
 }
 
-Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, TimePoint min_start_time, TimePoint deadline) {
+Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, wire::CutCause cause, TimePoint min_start_time,
+                                                 TimePoint deadline) {
   const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
   co_await image_mutex_.lock();  // The jobs keep running until an earlier image is written.
   while (true) {
@@ -212,7 +213,7 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, TimePoint mi
       co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = "an earlier cut took all the time"};
     }
     const Result<wire::CutReplyT> reply =
-        co_await run_attempt(wire::CutKind::kCheckpoint, groups, deadline).as_result();
+        co_await run_attempt(wire::CutKind::kCheckpoint, cause, groups, deadline).as_result();
     if (reply) {
       co_return reply;
     }
@@ -360,7 +361,9 @@ Future<wire::CutReplyT> CutScheduler::run_freeze_attempt(TimePoint deadline,
     return *reply;
   }
   partial_freeze_.begin_attempt();
-  return supervise_future(*this, run_attempt(wire::CutKind::kFreeze, groups, deadline, std::move(on_outcome)), [this] {
+  Future<wire::CutReplyT> attempt =
+      run_attempt(wire::CutKind::kFreeze, wire::CutCause::kRequest, groups, deadline, std::move(on_outcome));
+  return supervise_future(*this, std::move(attempt), [this] {
     if (attempt_ && is_freezing() &&
         is_narrower_scope(partial_freeze_.select_groups(is_alarmed()), attempt_->get_groups())) {
       attempt_->preempt();
@@ -384,13 +387,13 @@ void CutScheduler::record_completed_cut(const wire::CutReplyT& reply, TimePoint 
   }
 }
 
-Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, GroupScope groups, TimePoint deadline,
-                                                  Function<void(wire::CutOutcome)> on_outcome) {
+Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutCause cause, GroupScope groups,
+                                                  TimePoint deadline, Function<void(wire::CutOutcome)> on_outcome) {
   const TimePoint start_time = context_.clock.now();
   const Duration margin = get_report_margin(std::max<Duration>(deadline - start_time, 0s));
   const bool is_freeze = kind == wire::CutKind::kFreeze;
   const bool was_alarmed = is_alarmed();
-  attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin, groups);
+  attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, deadline - margin, groups, cause);
   const std::weak_ptr<CutAttempt> attempt = attempt_;
   if (is_freeze) {
     attempt_->shorten_waits(joined_deadline_);

@@ -50,7 +50,8 @@ class CutScheduler : public AsyncScope {
 
   // For GroupCheckpointer.
   /// Saves a cut of all groups or of one, unless such a cut that began after `min_start_time` completes first.
-  Future<wire::CutReplyT> checkpoint(GroupScope groups, TimePoint min_start_time, TimePoint deadline);
+  Future<wire::CutReplyT> checkpoint(GroupScope groups, wire::CutCause cause, TimePoint min_start_time,
+                                     TimePoint deadline);
   /// When this leader began the last completed cut of `group`.
   TimePoint get_last_start_time(const std::string& group) { return last_cuts_[{group}].start_time; }
   bool has_attempt(const std::string& group) const { return attempt_ && includes_group(attempt_->get_groups(), group); }
@@ -82,7 +83,7 @@ class CutScheduler : public AsyncScope {
   /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
   Future<> wait_for_nodes(std::vector<NodeId> nodes);
   GroupCheckpointer& find_or_add_checkpointer(const std::string& group);
-  Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, TimePoint deadline);
+  Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, wire::CutCause cause, TimePoint deadline);
   void record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
   Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
@@ -98,7 +99,7 @@ class CutScheduler : public AsyncScope {
   /// Answers the waiters with `reply`, except those of an alarm that a later attempt may still satisfy in time.
   void answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply);
   /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
-  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, GroupScope groups, TimePoint deadline,
+  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, wire::CutCause cause, GroupScope groups, TimePoint deadline,
                                       Function<void(wire::CutOutcome)> on_outcome = nullptr);
   /// The same for a freeze of the groups that can be saved. It is preempted once fewer can.
   Future<wire::CutReplyT> run_freeze_attempt(TimePoint deadline, Function<void(wire::CutOutcome)> on_outcome);

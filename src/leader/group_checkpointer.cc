@@ -45,8 +45,9 @@ Future<> GroupCheckpointer::run() {
     co_await wait_for_boundaries();
     if (due_checkpoint_) {
       // Any cut that completes from now on satisfies it, also one that has already begun.
-      const wire::CutReplyT reply = co_await cuts_.checkpoint(groups, cuts_.get_last_start_time(group_),
-                                                              context_.clock.now() + context_.options.deadline);
+      const wire::CutReplyT reply =
+          co_await cuts_.checkpoint(groups, wire::CutCause::kPeriodic, cuts_.get_last_start_time(group_),
+                                    context_.clock.now() + context_.options.deadline);
       if (reply.outcome == wire::CutOutcome::kCompleted) {
         due_checkpoint_.reset();
       } else if (due_checkpoint_) {
@@ -117,7 +118,7 @@ Future<> GroupCheckpointer::wait_for_boundaries() {
   co_return Ok{};
 }
 
-Future<wire::CutReplyT> GroupCheckpointer::save_cut(TimePoint deadline) {
+Future<wire::CutReplyT> GroupCheckpointer::save_cut(wire::CutCause cause, TimePoint deadline) {
   const TimePoint request_time = context_.clock.now();
   const GroupScope groups{group_};
   ++request_count_;
@@ -126,7 +127,7 @@ Future<wire::CutReplyT> GroupCheckpointer::save_cut(TimePoint deadline) {
   Result<wire::CutReplyT> reply =
       wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = hold ? "" : hold.error().message};
   if (hold) {
-    reply = co_await cuts_.checkpoint(groups, request_time, deadline).as_result();
+    reply = co_await cuts_.checkpoint(groups, cause, request_time, deadline).as_result();
   }
   --request_count_;
   release_jobs();

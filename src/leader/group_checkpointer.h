@@ -22,7 +22,7 @@ class GroupCheckpointer : public AsyncScope {
 
   /// Completes only if periodic checkpoints are off.
   Future<> run();
-  Future<wire::CutReplyT> save_cut(TimePoint deadline);
+  Future<wire::CutReplyT> save_cut(wire::CutCause cause, TimePoint deadline);
   bool has_request() const { return request_count_ > 0; }
   void handle_completed_cut() { due_checkpoint_.reset(); }
 

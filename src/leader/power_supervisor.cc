@@ -185,7 +185,7 @@ void PowerSupervisor::watch_protection(const wire::PowerSummaryT& summary) {
 Future<> PowerSupervisor::save_checkpoint() {
   const uint64_t number = ++silence_count_;
   do {
-    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint, .cause = wire::CutCause::kPower};
     const auto reply = co_await operations_.save_cut(request).as_result();
     if (reply && reply->outcome == wire::CutOutcome::kCompleted) {
       break;

@@ -237,6 +237,8 @@ wire::ListCutsReplyT list_cuts(const ClusterRecord& record, const wire::ListCuts
       cut.generation = part->generation;
       cut.is_pinned = part->is_pinned;
       cut.is_partial = part->is_partial;
+      cut.cause = part->cause;
+      cut.unix_seconds = part->unix_seconds;
       cut.is_abandoned = true;
     }
     wire::CutSummaryT& cut = *reply.cuts.back();

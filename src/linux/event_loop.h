@@ -52,6 +52,7 @@ class EventLoop : public Executor, public Clock {
 
   void post(Callback callback) override;
   TimePoint now() const override;
+  Duration get_unix_time() const override { return std::chrono::system_clock::now().time_since_epoch(); }
   TimerId schedule(Duration delay, Callback callback) override;
   void cancel(TimerId timer) override;
 

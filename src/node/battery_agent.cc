@@ -167,7 +167,7 @@ Future<> BatteryAgent::forget_failed_detach() {
 
 Future<> BatteryAgent::save_checkpoint() {
   if (!std::exchange(is_checkpointing_, true)) {
-    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint};
+    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint, .cause = wire::CutCause::kPower};
     co_await admin_.save_cut(request).as_result();
     is_checkpointing_ = false;
   }

@@ -414,7 +414,8 @@ class Node::Components : public AsyncScope {
   }
 
   Future<> request_checkpoint(std::string group) {
-    const wire::CutRequestT request{.kind = wire::CutKind::kCheckpoint, .groups = {group}};
+    const wire::CutRequestT request{
+        .kind = wire::CutKind::kCheckpoint, .groups = {group}, .cause = wire::CutCause::kJob};
     co_await with_timeout(environment_.clock, admin_.save_cut(request), kMaxJobStartDelay);
     co_return Ok{};
   }

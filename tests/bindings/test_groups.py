@@ -1,11 +1,12 @@
 """Groups checkpoint, fail and restore separately."""
 
 import signal
+import time
 
 import pytest
 
 from harness.groups import Notebook, list_processes, start_bands, wait_for_progress
-from harness.processes import wait_until
+from harness.processes import get_program, wait_until
 
 OPTIONS = {"node_timeout": "5s", "checkpoint_interval": "off"}
 
@@ -266,3 +267,23 @@ def test_alarm_gives_up_the_group_of_a_dead_home_to_save_the_others(cluster, ope
     cluster.power_on(without=4)
     assert [open_notebook(0, group).read_values() for group in ("model", "notes")] == [[3], [1]]
     wait_for_progress(cluster, "ocean")
+
+
+def test_cuts_show_their_time_cause_and_groups(cluster):
+    start_seconds = int(time.time())
+    cluster.create(2, checkpoint_interval="1h")
+    options = ("--name", "ocean", "--group", "ocean", "--tasks", 1, "--background")
+    cluster.run("run", *options, "--", get_program("floe-bands"), "--pages", 8)
+    wait_until(lambda: cluster.run_json("cuts")["cuts"], "the job's start is saved")
+    cluster.run("pin", cluster.run_json("cuts")["cuts"][0]["id"])
+    cluster.run("pin", cluster.run_json("checkpoint", "--group", "ocean")["cut"])
+    cluster.run("freeze", "--alarm")
+    cuts = [cut for cut in cluster.run_json("cuts")["cuts"] if cut["cause"] != "periodic"]
+    assert [(cut["cause"], cut["groups"]) for cut in cuts] == [
+        ("job", ["ocean"]),
+        ("request", ["ocean"]),
+        ("alarm", ["default", "ocean"]),
+    ]
+    assert all(start_seconds <= cut["unix_seconds"] <= time.time() for cut in cuts)
+    local_time = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(cuts[-1]["unix_seconds"]))
+    assert f"{local_time} (alarm), groups default, ocean, " in cluster.run("cuts").stdout
