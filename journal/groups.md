@@ -56,7 +56,8 @@ A plain freeze never discards a plain client's write.
 ## Tests
 
 `floe-sim --groups`, and every eighth default seed, run jobs and plain clients in several groups, with group checkpoints and restores, under the usual faults.
-`GroupOracle` checks that a group is rolled back only for a permitted cause, and to a cut of its own. `tests/bindings/test_groups.py` and `test_group_faults.py` use real processes.
+`GroupOracle` checks that a group is rolled back only for a permitted cause, and to a cut of its own. `sim/group_test.cc` scripts partial freezes and interrupted rollbacks.
+`tests/bindings/test_groups.py` and `test_group_faults.py` use real processes.
 
 ## Open
 

@@ -7,6 +7,7 @@ Testers and developers (all models) reproduced each of these, or found it in the
 | Area | What happens | Cause |
 |---|---|---|
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
+| Task files | In one simulated run, a `--restartable` job repeated a step's record after a freeze in mid-step, and the file was not named. | Probably: a checkpoint inside that step, at a yield, had advanced the file version past the record, and the restore names only later changes. |
 
 ## Not diagnosed
 

@@ -39,7 +39,12 @@ def run_on_terminal(cluster, *arguments, answer):
         result = subprocess.run(
             command, stdin=terminal, stdout=terminal, stderr=terminal, env=make_environment(None), timeout=120
         )
-        return result.returncode, os.read(controller, 65536).decode()
+        # The terminal delivers its output asynchronously, but in order.
+        os.write(terminal, b"\0")
+        output = b""
+        while not output.endswith(b"\0"):
+            output += os.read(controller, 65536)
+        return result.returncode, output[:-1].decode()
     finally:
         os.close(controller)
         os.close(terminal)

@@ -11,7 +11,7 @@
 namespace floe {
 
 /// The default group has the empty name, so that the messages and records of earlier releases belong to it.
-inline const std::string kDefaultGroup;
+inline const std::string kDefaultGroup;  // NOLINT(readability-identifier-naming): it cannot be constexpr.
 inline constexpr const char* kGroupVariable = "FLOE_GROUP";
 /// Besides the default group.
 inline constexpr size_t kMaxGroupCount = 256;
