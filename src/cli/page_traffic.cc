@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/pages.h"
 #include "base/units.h"
 #include "cli/quoting.h"
 #include "wire/client.fbs.h"
