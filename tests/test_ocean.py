@@ -14,6 +14,17 @@ RELIEF = Path("/usr/share/ferret-vis/data/etopo120.cdf")
 WINDS = RELIEF.with_name("coads_climatology.cdf")
 CLIMATOLOGY = RELIEF.with_name("levitus_climatology.cdf")
 
+# With 20 exchanges in each, a step takes at least 0.2 s while the file "slow" exists.
+SLOW_EXCHANGE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+int floe_exchange(void* task, void* sends, size_t send_count, void* receives, size_t receive_count) {
+  if (access("slow", F_OK) == 0) usleep(10000);
+  return ((typeof(&floe_exchange))dlsym(RTLD_NEXT, "floe_exchange"))(task, sends, send_count, receives, receive_count);
+}
+"""
+
 
 def make_command(output_path, refinement, step_count, level_count=0):
     options = [f"--levels={level_count}", f"--climatology={CLIMATOLOGY}"] if level_count else []
@@ -61,9 +72,13 @@ def test_three_dimensional_job_equals_the_reference(cluster, tmp_path, task_coun
 
 
 def test_three_dimensional_job_survives_a_power_cut_two_lost_disks_a_detach_and_a_death(cluster, tmp_path):
-    step_count = 200
+    step_count = 300
     cluster.create(7, checkpoint_interval="1h", node_timeout="10s")
-    command = make_command(tmp_path / "job.nc", 1, step_count, 5)
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "slow.so"], input=SLOW_EXCHANGE, text=True,
+                   check=True)
+    (tmp_path / "slow").touch()  # The job must not end before the last fault.
+    command = ["env", f"--chdir={tmp_path}", f"LD_PRELOAD={tmp_path / 'slow.so'}",
+               *make_command(tmp_path / "job.nc", 1, step_count, 5)]
     cluster.run("run", "--name=ocean", "--tasks=7", "--no-balance", "--background", "--", *command)
     cluster.wait_for_step("ocean", 5)
     assert cluster.run_json("freeze", "--alarm")["redundancy"] == 2
@@ -76,6 +91,7 @@ def test_three_dimensional_job_survives_a_power_cut_two_lost_disks_a_detach_and_
     cluster.wait_for_step("ocean", cluster.get_job("ocean")["step_index"] + 2)
     generation = cluster.get_status()["generation"]
     cluster.kill_nodes(5)
+    (tmp_path / "slow").unlink()
     expected_digest = run_reference(tmp_path / "reference.nc", 1, step_count, 5)
     wait_until(lambda: cluster.get_status()["generation"] > generation, "the cluster rolls back", timeout=120)
     cluster.run("wait", "ocean")

@@ -1,7 +1,5 @@
 #include "ocean/job_model.h"
 
-#include <cstring>
-#include <map>
 #include <utility>
 
 #include "ocean/baroclinic/block_stepper.h"
@@ -58,90 +56,48 @@ class BandModel : public JobModel {
   std::optional<Snapshot> snapshot_;
 };
 
-/// Passes halos through the region. Each block packs its sends into one of its two mailboxes, in turn, and after a
-/// barrier its neighbours read them there.
-class MailboxExchanger : public HaloExchanger {
+class TaskHaloExchanger : public HaloExchanger {
  public:
-  static size_t get_byte_count(const BlockExtent& extent, int level_count) {
-    const size_t cell_count = 2 * kGhostWidth * (extent.column_count + extent.row_count + 2 * kGhostWidth);
-    const size_t line_count = kSurfaceLineCount + kVolumeFieldCount * level_count;
-    return 2 * count_pages(sizeof(Directory) + cell_count * line_count * sizeof(double)) * kPageSize;
-  }
-
-  /// The mailboxes of block I are the `size` bytes at `first + I * stride`.
-  MailboxExchanger(const floe_task& task, std::byte* first, size_t size, size_t stride)
-      : task_(task), first_(first), size_(size), stride_(stride) {}
+  explicit TaskHaloExchanger(const floe_task& task) : task_(task) {}
 
   Result<> exchange_halos(const HaloPlan& plan) override {
-    ++exchange_count_;
-    size_t offset = sizeof(Directory);
-    for (size_t index = 0; index < plan.sends.size(); ++index) {
-      const HaloTransfer& send = plan.sends[index];
-      std::byte* const mailbox = get_mailbox(task_.task_index);
-      (*reinterpret_cast<Directory*>(mailbox))[index] = {send.task_index, offset};
-      for (size_t piece = 0; piece < send.count; ++piece, offset += send.size) {
-        std::memcpy(mailbox + offset, send.address + piece * send.stride / sizeof(double), send.size);
-      }
-    }
-    if (floe_barrier(&task_) != FLOE_OK) {
-      return make_api_error("barrier");
-    }
-    std::map<uint32_t, size_t> index_by_sender;
-    for (const HaloTransfer& receive : plan.receives) {
-      const std::byte* const mailbox = get_mailbox(receive.task_index);
-      const Directory& directory = *reinterpret_cast<const Directory*>(mailbox);
-      size_t& index = index_by_sender[receive.task_index];
-      while (directory[index].receiver != task_.task_index) {
-        ++index;
-      }
-      const std::byte* const pieces = mailbox + directory[index++].offset;
-      for (size_t piece = 0; piece < receive.count; ++piece) {
-        std::memcpy(receive.address + piece * receive.stride / sizeof(double), pieces + piece * receive.size,
-                    receive.size);
-      }
+    convert_transfers(plan.sends, sends_);
+    convert_transfers(plan.receives, receives_);
+    if (floe_exchange(&task_, sends_.data(), sends_.size(), receives_.data(), receives_.size()) != FLOE_OK) {
+      return make_api_error("exchange halos");
     }
     return Ok{};
   }
 
  private:
-  struct Entry {
-    uint32_t receiver;
-    size_t offset;
-  };
-  using Directory = std::array<Entry, 8>;
-
-  std::byte* get_mailbox(uint32_t block_index) const {
-    return first_ + block_index * stride_ + exchange_count_ % 2 * (size_ / 2);
+  static void convert_transfers(const std::vector<HaloTransfer>& transfers, std::vector<floe_transfer>& output) {
+    output.clear();
+    for (const HaloTransfer& transfer : transfers) {
+      output.push_back({transfer.task_index, transfer.address, transfer.size, transfer.count, transfer.stride});
+    }
   }
 
   const floe_task& task_;
-  std::byte* first_;
-  size_t size_;
-  size_t stride_;
-  size_t exchange_count_ = 0;
+  std::vector<floe_transfer> sends_;
+  std::vector<floe_transfer> receives_;
 };
 
-/// After the header, each block has a *slot* of the same size: its TaskProgress, its Block, its BlockSummary and its
-/// mailboxes.
+/// After the header, each block has a *slot* of the same size: its TaskProgress, its Block and its BlockSummary.
 struct BlockSlots {
   BlockSlots(const Discretization& discretization, int refinement, uint32_t task_count)
       : layout(discretization.grid, task_count),
         summary_offset(sizeof(TaskProgress) +
                        Block::get_byte_count(layout.get_max_extent(), discretization.level_count)),
-        mailbox_offset(summary_offset +
-                       BlockSummary::get_byte_count(discretization, refinement, layout.get_max_extent())),
-        slot_size(mailbox_offset +
-                  MailboxExchanger::get_byte_count(layout.get_max_extent(), discretization.level_count)) {}
+        slot_size(summary_offset + BlockSummary::get_byte_count(discretization, refinement, layout.get_max_extent())) {}
 
   size_t get_slot_offset(uint32_t block_index) const { return sizeof(RegionHeader) + block_index * slot_size; }
 
   BlockLayout layout;
   size_t summary_offset;
-  size_t mailbox_offset;
   size_t slot_size;
 };
 
-/// The three-dimensional model.
+/// The three-dimensional model. During the time steps, a task accesses only the pages of its own block.
 class BlockModel : public JobModel {
  public:
   BlockModel(const RunOptions& options, RegionHeader& header, const floe_task& task)
@@ -171,11 +127,7 @@ class BlockModel : public JobModel {
     block_->initialize_row(inputs.basin, inputs.climatology, row);
   }
   Result<> advance_step(const floe_task& task, uint64_t step_count) override {
-    MailboxExchanger exchanger(task, get_slot(0) + slots_.mailbox_offset, slots_.slot_size - slots_.mailbox_offset,
-                               slots_.slot_size);
-    for (int substep = 0; !stepper_ && substep < discretization_.substep_count; ++substep) {
-      FLOE_RETURN_IF_ERROR(exchanger.exchange_halos({}));
-    }
+    TaskHaloExchanger exchanger(task);
     return stepper_ ? stepper_->advance_step(step_count, exchanger) : Ok{};
   }
   Result<> summarize_row(int row) const override {

@@ -66,6 +66,11 @@ floe_status floe_set_cut_callback(floe_client*, floe_cut_callback, void*) { retu
 
 floe_status floe_barrier(const floe_task*) { return FLOE_OK; }
 
+// test_ocean.py runs the three-dimensional job.
+floe_status floe_exchange(const floe_task*, const floe_transfer*, size_t, const floe_transfer*, size_t) {
+  return FLOE_INVALID_ARGUMENT;
+}
+
 int floe_should_yield(const floe_task* task) { return task->client->should_yield ? 1 : 0; }
 
 floe_status floe_run_task(floe_client* client, floe_step_function step, void* user_data) {

@@ -25,6 +25,8 @@ constexpr std::array kWipedNodes = {to_node_id(0), to_node_id(9)};
 constexpr const char* kJobName = "ocean";
 constexpr const char* kReliefPath = "/usr/share/ferret-vis/data/etopo60.cdf";
 constexpr const char* kWindsPath = "/usr/share/ferret-vis/data/coads_climatology.cdf";
+constexpr const char* kClimatologyPath = "/usr/share/ferret-vis/data/levitus_climatology.cdf";
+constexpr const char* kLevelCount = "10";
 
 Path get_model_path() { return get_executable_path().parent_path() / "floe-ocean"; }
 
@@ -95,8 +97,19 @@ class Demo {
   Path get_reference_log_path() const { return cluster_.get_path() / "reference.log"; }
 
   std::vector<std::string> make_model_arguments(const Path& output_path) const {
-    return {get_model_path(), "--relief", kReliefPath, "--winds", kWindsPath, "--steps", std::to_string(step_count_),
-            "--output",       output_path};
+    return {get_model_path(),
+            "--relief",
+            kReliefPath,
+            "--winds",
+            kWindsPath,
+            "--climatology",
+            kClimatologyPath,
+            "--levels",
+            kLevelCount,
+            "--steps",
+            std::to_string(step_count_),
+            "--output",
+            output_path};
   }
 
   bool show_step(const wire::JobSummaryT& job, uint64_t stop_step) const {
@@ -137,7 +150,9 @@ class Demo {
     announce_stage(fmt::format("Starting {} nodes, each with a {}/s disk", kNodeCount, format_exact_size(kDiskRate)));
     FLOE_RETURN_IF_ERROR(create_cluster(launcher_.emplace(cluster_),
                                         {.node_count = kNodeCount, .configuration = {.disk_rate = kDiskRate}}));
-    announce_stage(fmt::format("Running floe-ocean as {} tasks on ETOPO relief and COADS winds", kNodeCount));
+    announce_stage(
+        fmt::format("Running floe-ocean as {} tasks on {} levels of ETOPO relief, Levitus water and COADS winds",
+                    kNodeCount, kLevelCount));
     FLOE_RETURN_IF_ERROR(require_success(
         run_job(cluster_, {.request = {.name = kJobName,
                                        .task_count = kNodeCount,
@@ -236,7 +251,7 @@ class Demo {
 }  // namespace
 
 Result<Report> run_demo(const DemoOptions& options) {
-  for (const Path& input : {get_model_path(), Path(kReliefPath), Path(kWindsPath)}) {
+  for (const Path& input : {get_model_path(), Path(kReliefPath), Path(kWindsPath), Path(kClimatologyPath)}) {
     if (!fs::exists(input)) {
       return make_error(ErrorCode::kNotFound,
                         "{} is missing; the demo needs floe-ocean beside floe, and Debian's ferret-datasets",

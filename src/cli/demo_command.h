@@ -8,7 +8,7 @@ namespace floe::cli {
 
 struct DemoOptions {
   std::string output_directory;  ///< Empty: a new temporary directory.
-  uint64_t step_count = 6000;    ///< 9 model days, after which the boundary currents show.
+  uint64_t step_count = 450;     ///< 13 model days, after which the boundary currents show.
 };
 
 /// `floe demo`: runs floe-ocean on a temporary cluster through a freeze, a power cut and the loss of two disks, and

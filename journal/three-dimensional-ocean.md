@@ -1,0 +1,33 @@
+# A three-dimensional floe-ocean
+
+**Problem.** The barotropic model has one contiguous halo a step, and ran near MPI's speed. Real models have strided halos of many fields and levels, and
+tens of barotropic substeps. A benchmark with that layout ran at 0.07 times MPI's speed. So the main job hid Floe's largest gap.
+
+The model had to communicate as ROMS or MOM does, stay bit-identical for any task count, and be simple enough to check.
+
+| Decision | Chosen | Rejected |
+|---|---|---|
+| Vertical coordinate | Full cells whose thicknesses all stretch with the surface. The vertical flow follows from continuity, so tracers are conserved and a uniform one stays uniform. | A top level that alone changes can run dry. Terrain-following levels need smoothed relief. |
+| Time stepping | Forward-backward, with one old time level. A step never overwrites its input, so it can be repeated, and a cut discards the other level. | Leapfrog or Adams-Bashforth add a level to every cut. |
+| Substeps | The elevation is extrapolated by 0.2 substeps, which damps fast waves. The plain mean of the transports then explains the change of elevation exactly. | A weighted filter needs half as many substeps again. |
+| Coriolis force | The depth-mean flow has the energy-conserving average of the barotropic model. That of the deviations loses its depth mean. | Passing that mean to the substeps makes part of the rotation explicit over steep relief. Not tried. |
+| Vertical advection | Implicit upwind, in the solve that diffusion needs anyway. It is diffusive, but no level is too thin. | Explicit, with a limit that depends on the flow. |
+| Memory order | Row, then field and level, then column. Any side of a block, for all fields, is then one strided transfer. | Levels innermost would skip land, but the vertical solves would not vectorize. |
+| Halos | 2 ghost cells from 8 neighbours in one call: once for all fields, and once for each further substep. Velocities on the border are computed twice, which saves a second three-dimensional exchange. | Two phases of 4 neighbours double the latency. Wider halos would save exchanges for MPI too, and hide what is to be measured. |
+| Neighbours | None are declared. They depend on the relief, which a new process would have to read before its first step. | |
+| Digest | The sum of each column's SHA-256, which needs no order. It detects accidents, not an adversary. | A hash of rows needs whole rows, which no block has. |
+| Output | Each task samples its block on the relief's grid. Task 0 holds at most 2^23 values of each three-dimensional field. | Parallel NetCDF needs MPI. |
+
+Land is masked and not skipped, so all blocks cost the same. The model is therefore no test of load balancing.
+
+## Checks
+
+| Run | Result |
+|---|---|
+| Random steep relief, 1, 6 and 40 levels, 300 steps | Volume, heat and salt change by under 1e-13 of their totals. No new extreme of temperature. |
+| A channel with a meridional temperature gradient | The shear is within 10% of the thermal wind. |
+| 2 degrees, 10 levels, 820 days | Stable. At most 0.28 m/s, and a streamfunction of up to 149 Sv in the Southern Ocean. |
+| 1 degree, 20 levels, 58 days | Stable. At most 0.45 m/s. |
+| The Mediterranean and the Baltic at 5 minutes, 12 levels, 15 days | Stable. At most 0.67 m/s. |
+
+Not run: a refined grid for more than a few steps, and any size beyond one machine.
