@@ -28,7 +28,9 @@ CASES = {
 def run_mpi(arguments: list[str], task_count: int, transport: str) -> Figures:
     # mpirun's own binding would ignore the caller's affinity.
     cores = " ".join(map(str, sorted(os.sched_getaffinity(0))))
-    binding = ["bash", "-c", f'cores=({cores}); exec taskset -c "${{cores[OMPI_COMM_WORLD_RANK]}}" "$@"', "bash"]
+    # Each rank has a session, as each node has, since the scheduler shares a core among sessions.
+    script = f'cores=({cores}); exec setsid --wait taskset -c "${{cores[OMPI_COMM_WORLD_RANK]}}" "$@"'
+    binding = ["bash", "-c", script, "bash"]
     options = ["--bind-to", "none", "--mca", "btl", f"{transport},self", "--mca", "mpi_yield_when_idle", "0"]
     program = get_program("mpi_layered" if "=" in arguments[0] else "mpi_solver")
     command = [*MPIRUN, *options, "-n", str(task_count), *binding, str(program), *arguments]

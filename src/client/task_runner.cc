@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -25,6 +26,9 @@ namespace {
 constexpr Duration kNodeCheckInterval = 250ms;
 /// The polls of a wait before its first system call, which take a few microseconds.
 constexpr int kSpinCount = 512;
+/// How long a task with a core of its own polls for a peer without yielding. A yield can lose the core for a time
+/// slice.
+constexpr Duration kPeerSpinTime = 2ms;
 /// A task can sleep either on sockets or on its futex, so it checks the other after a quarter of its wait so far.
 constexpr Duration kMinChannelPollInterval = 50us;
 constexpr Duration kMaxChannelPollInterval = 5ms;
@@ -50,6 +54,24 @@ void close_files_at_exit() {
       flush_unclosed_streams();
     }
   });
+}
+
+/// Whether this thread is bound to cores, of which the node at the other end of `socket` has one for each task.
+bool has_own_core(int socket, size_t local_task_count) {
+  ucred node{};
+  socklen_t size = sizeof(node);
+  cpu_set_t cores;
+  return ipc::Poller::read_task_load() == 0 && ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &node, &size) == 0 &&
+         ::sched_getaffinity(node.pid, sizeof(cores), &cores) == 0 &&
+         static_cast<size_t>(CPU_COUNT(&cores)) >= local_task_count;
+}
+
+/// Whether the present wait is for messages that do not pass through the node, which may need this core.
+bool awaits_only_tasks(const ChannelSet& channels) {
+  const auto is_direct = [](const TaskChannel* channel) {
+    return !channel->is_remote() || channel->find_awaited_socket() != nullptr;
+  };
+  return !channels.get_awaited_channels().empty() && std::ranges::all_of(channels.get_awaited_channels(), is_direct);
 }
 
 /// FIONREAD also works on the write end of a pipe.
@@ -113,6 +135,7 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
   is_restartable_ = reply.is_restartable;
   task_.client->mapping->get_revocations().forget_requests();
+  has_own_core_ = has_own_core(task_.client->connection->get_socket(), reply.layout->local_tasks.size());
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
 }
@@ -172,6 +195,12 @@ Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
   }
   if (status == Status::kPending) {
     record_compute_end();
+    const TimePoint spin_end_time = std::chrono::steady_clock::now() + kPeerSpinTime;
+    while (has_own_core_ && awaits_only_tasks(channels) && std::chrono::steady_clock::now() < spin_end_time &&
+           !is_over()) {
+    }
+  }
+  if (status == Status::kPending) {
     poller_.wait(is_over, [&] { sleep_until(is_over); });
   }
   if (status == Status::kPending) {

@@ -88,6 +88,7 @@ class TaskRunner {
   /// The CPU clock of the thread that runs the steps.
   clockid_t cpu_clock_{};
   bool is_computing_ = false;
+  bool has_own_core_ = false;
   std::atomic<bool> has_callback_failed_ = false;
   /// A second mapping of the segment's header and slots, which each new segment replaces.
   void* header_address_ = nullptr;

@@ -114,8 +114,11 @@ HaloExchange::Status HaloExchange::poll_peer(Peer& peer) {
   TaskChannel& channel = *peer.channel;
   const std::optional<PeerProgress> progress =
       channels_.has_stalled() ? std::optional(channel.load_peer_progress()) : std::nullopt;
-  peer.unwritten_bytes = peer.unwritten_bytes.subspan(
-      channel.write(peer.unwritten_bytes.first(std::min(peer.unwritten_bytes.size(), ChannelSocket::kMaxPayloadSize))));
+  while (const size_t size = channel.write(
+             peer.unwritten_bytes.first(std::min(peer.unwritten_bytes.size(), ChannelSocket::kMaxPayloadSize)))) {
+    peer.unwritten_bytes = peer.unwritten_bytes.subspan(size);
+    channel.flush();
+  }
   const bool is_sent = channel.flush() && peer.unwritten_bytes.empty();
   if (!read_headers(peer)) {
     return Status::kMismatch;
