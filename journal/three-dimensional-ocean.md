@@ -31,3 +31,11 @@ Land is masked and not skipped, so all blocks cost the same. The model is theref
 | The Mediterranean and the Baltic at 5 minutes, 12 levels, 15 days | Stable. At most 0.67 m/s. |
 
 Not run: a refined grid for more than a few steps, and any size beyond one machine.
+
+## Speed
+
+The first job passed its halos through mailboxes in the region, with a barrier for each exchange. `floe_exchange` replaced that. The two were not timed against each other.
+
+`speed.py --cases ocean-3d` (1 degree, 30 levels, 8 nodes of one core) gave equal digests, but **no valid ratio to MPI yet**. At a load average of 102 on 32 cores,
+Floe ran 30 steps/s (20 to 39) and Open MPI 2.5 (2.5 to 3.0). That is no gain: the same MPI program ran 4.7 and 12.5 steps/s minutes later, with other binding and polling,
+so its time was spent waiting for cores. The target of 0.9 needs an idle machine.
