@@ -39,7 +39,7 @@ On the 16 machines, one run each:
 
 Nodes now fill about 80 to 200 MB/s each. On these virtual machines a plain `fallocate` of fresh memory gets 200 to 260 MB/s from one
 thread (420 and 640 in two of six runs), and 590 to 930 MB/s from four. Frames are allocated on the event loop, so parallel allocation might gain up to three times
-there. It was not tried again after it [lost on one machine](remote-memory.md).
+there. It [lost on one machine](remote-memory.md) at first, and [gained later](paging.md).
 
 ## What failed
 

@@ -59,6 +59,8 @@ capture of scattered pages had cleaned. The copy sets of pages with several read
 Rejected: erasing the entries in slices. A new region can take the same addresses once an alarm has preempted the deletion, so every
 message handler and every scan would have to know of entries that no longer count.
 
+With 12 GiB in every third page, the longest delays were then 58 ms in a freeze, 84 in a restore and 34 in a deletion, at a load average of 50.
+The 84 ms were `malloc_trim`, which still runs on the event loop and takes time for the heap that was freed. 32 GiB of scattered pages were not run.
 One turn still takes a step for each 64 pages of a deleted region (the sets of dirty pages), and for each 2 MiB of a directory that is reset.
 A home handles one slice from each sender, however many senders there are.
 

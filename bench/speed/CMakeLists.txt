@@ -34,7 +34,10 @@ target_compile_options(floe_patterns PRIVATE -O3)
 target_link_libraries(floe_patterns PRIVATE floe)
 add_executable(memory_benchmark memory_benchmark.cc)
 target_link_libraries(memory_benchmark PRIVATE floe)
+add_executable(paging_benchmark paging_benchmark.cc)
+target_link_libraries(paging_benchmark PRIVATE floe)
 add_executable(zipf_benchmark zipf_benchmark.cc)
 target_link_libraries(zipf_benchmark PRIVATE floe)
 add_custom_target(speed_benchmarks DEPENDS floe_solver floe_blocks floe_patterns mpi_solver mpi_blocks mpi_ocean tcp_peer
-                  floe_exchange floe_layered mpi_layered memory_benchmark zipf_benchmark mpi_baroclinic_ocean floe-ocean)
+                  floe_exchange floe_layered mpi_layered memory_benchmark paging_benchmark zipf_benchmark
+                  mpi_baroclinic_ocean floe-ocean)

@@ -104,6 +104,15 @@ void SimulatedMapping::allocate_frames(PageRun run) {
   }
 }
 
+void SimulatedMapping::allocate_frames_in_background(std::vector<PageRun> runs) {
+  for (const PageRun run : runs) {
+    FLOE_CHECK(get_chunk(run.end() - 1) == get_chunk(runs.front().first), "page {} is in another chunk", run.first);
+    allocate_frames(run);
+  }
+}
+
+bool SimulatedMapping::are_frames_busy(PageRun /*run*/) { return draw_chance(random_, 0.1); }
+
 void SimulatedMapping::zero_frames(PageRun run) {
   for (auto frame = frames_.lower_bound(run.first); frame != frames_.end() && frame->first < run.end(); ++frame) {
     FLOE_CHECK(get_access(frame->first) != Access::kWrite, "page {} is zeroed while it is writable", frame->first);

@@ -76,6 +76,8 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
   Future<> wait_for_frames(PageRun run) override;
   void allocate_frames(PageRun run) override;
+  void allocate_frames_in_background(std::vector<PageRun> runs) override;
+  bool are_frames_busy(PageRun run) override;
   void zero_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;

@@ -40,6 +40,15 @@ bool PageSet::contains_any(PageRun run) const {
   return false;
 }
 
+uint64_t PageSet::count(PageRun run) const {
+  uint64_t member_count = 0;
+  for (auto word = words_.lower_bound(run.first / kWordSize);
+       word != words_.end() && word->first * kWordSize < run.end(); ++word) {
+    member_count += std::popcount(word->second & get_mask(word->first, run));
+  }
+  return member_count;
+}
+
 uint64_t PageSet::clear(PageRun run) {
   const uint64_t initial_size = size_;
   // Only the words at the two ends of `run` can keep a member.
@@ -90,6 +99,18 @@ std::vector<PageRun> PageSet::find_runs(PageRun run) const {
     }
   }
   return runs;
+}
+
+std::vector<PageRun> PageSet::find_spans(PageRun run) const {
+  std::vector<PageRun> spans;
+  for (auto word = words_.lower_bound(run.first / kWordSize);
+       word != words_.end() && word->first * kWordSize < run.end(); ++word) {
+    if (const uint64_t bits = word->second & get_mask(word->first, run); bits != 0) {
+      const int offset = std::countr_zero(bits);
+      append_run(spans, {word->first * kWordSize + offset, static_cast<uint64_t>(std::bit_width(bits >> offset))});
+    }
+  }
+  return spans;
 }
 
 PageRun PageSet::find_slice(PageRun range, uint64_t max_page_count) const {

@@ -14,6 +14,7 @@ class PageSet {
   uint64_t size() const { return size_; }
   bool contains(PageIndex page) const;
   bool contains_any(PageRun run) const;
+  uint64_t count(PageRun run) const;
   void insert(PageRun run);
   /// Returns the number of members that were removed. Its time does not depend on the number of their runs.
   uint64_t clear(PageRun run);
@@ -25,6 +26,8 @@ class PageSet {
   /// These return the maximal runs of members, and of non-members, inside `run`, in ascending order.
   std::vector<PageRun> find_runs(PageRun run) const;
   std::vector<PageRun> find_gaps(PageRun run) const;
+  /// Like `find_runs`, but includes the gaps between the members of each group, and so takes no time for each run.
+  std::vector<PageRun> find_spans(PageRun run) const;
   /// Returns the longest prefix of `range` whose members lie in at most `max_page_count / 64` groups, and at least one.
   PageRun find_slice(PageRun range, uint64_t max_page_count) const;
   /// Returns the member with `index` lower members, in time linear in the groups. `index` is below `size`.

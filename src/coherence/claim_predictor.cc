@@ -10,7 +10,7 @@ constexpr uint64_t kMinOwnedPageCount = 4;
 /// 16 MiB, which one thread takes longer to fill than a round trip of 5 ms.
 constexpr int64_t kMaxClaimDistance = 8;
 
-bool is_claimable(const PageEntry& entry) { return entry.is_hint() && entry.peer == NodeId::kNone; }
+bool is_claimable(const PageState& entry) { return entry.is_hint() && entry.peer == NodeId::kNone; }
 
 /// Returns the part of `region` in the chunk that is `distance` chunks after that of `page`. It may be empty.
 PageRun get_chunk_at_distance(PageIndex page, int64_t distance, PageRun region) {
@@ -20,11 +20,12 @@ PageRun get_chunk_at_distance(PageIndex page, int64_t distance, PageRun region) 
 
 bool is_owned_and_written(PageTable& table, PageRun chunk) {
   bool is_written = false;
-  const PageRun owned_run = table.take_while(chunk, [&](PageIndex /*page*/, const PageEntry& entry) {
+  uint64_t owned_count = 0;
+  table.for_each_run(chunk, [&](PageRun run, const PageEntry& entry) {
     is_written = is_written || entry.storage != Storage::kZero;
-    return entry.is_owned();
+    owned_count += entry.is_owned() ? run.count : 0;
   });
-  return owned_run == chunk && is_written;
+  return owned_count == chunk.count && is_written;
 }
 
 void append_claimable_runs(PageTable& table, PageRun range, std::vector<PageRun>& runs) {
@@ -40,6 +41,12 @@ void append_claimable_runs(PageTable& table, PageRun range, std::vector<PageRun>
 
 }  // namespace
 
+std::vector<PageRun> find_claimable_runs(PageTable& table, PageRun range) {
+  std::vector<PageRun> runs;
+  append_claimable_runs(table, range, runs);
+  return runs;
+}
+
 std::vector<PageRun> predict_claims(PageTable& table, PageIndex page, PageRun region) {
   if (region.count <= kChunkPageCount) {
     return {};  // All its writers share one chunk, so the first would claim the pages of the others.
@@ -47,10 +54,10 @@ std::vector<PageRun> predict_claims(PageTable& table, PageIndex page, PageRun re
   const PageRun chunk = get_chunk_at_distance(page, 0, region);
   PageIndex lowest_page = page;
   uint64_t owned_count = 0;
-  table.for_each(chunk, [&](PageIndex candidate, const PageEntry& entry) {
+  table.for_each_run(chunk, [&](PageRun run, const PageEntry& entry) {
     if (entry.is_owned()) {
-      lowest_page = std::min(lowest_page, candidate);
-      ++owned_count;
+      lowest_page = std::min(lowest_page, run.first);
+      owned_count += run.count;
     }
   });
   std::vector<PageRun> runs;
@@ -65,7 +72,7 @@ std::vector<PageRun> predict_claims(PageTable& table, PageIndex page, PageRun re
     int64_t written_count = 0;
     for (int64_t distance = 1; distance <= kMaxClaimDistance; ++distance) {
       const PageRun next_chunk = get_chunk_at_distance(page, direction * distance, region);
-      if (next_chunk.count == 0 || !is_claimable(table[next_chunk.first])) {
+      if (next_chunk.count == 0 || !is_claimable(table.get_state(next_chunk.first))) {
         continue;
       }
       while (written_count < 2 * distance &&

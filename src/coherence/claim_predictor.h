@@ -18,4 +18,7 @@ namespace floe {
 /// chunks behind that it owns and has written to.
 std::vector<PageRun> predict_claims(PageTable& table, PageIndex page, PageRun region);
 
+/// Returns the runs of `range` that this node knows nothing of.
+std::vector<PageRun> find_claimable_runs(PageTable& table, PageRun range);
+
 }  // namespace floe

@@ -117,7 +117,7 @@ void FaultHandler::keep_lower_holds(Thread& thread, PageIndex page) {
 void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun run) {
   if (!thread.predictor.is_sequential()) {
     // This comes first, or the woken thread would fault on each page just before it is mapped.
-    follow_stride(thread.strides_by_access[static_cast<size_t>(fault.access)], fault);
+    follow_stride(thread, fault);
   }
   PageRun mapped_run = run;
   if (thread.checkpoint_stall && (run.count >= kLongRunPageCount || thread.rapid_fault_count >= kChunkFaultCount)) {
@@ -128,6 +128,14 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
     barrier_predictor_.record_transfer(fault.client, run);
   }
   map_run(fault, run);
+  if (fault.access == Access::kWrite && thread.predictor.is_sequential()) {
+    mapped_run.count = extender_.extend_stream(fault.client, mapped_run.end(),
+                                               thread.predictor.get_stream_page_count() + mapped_run.count,
+                                               [&](PageRun extension) { map_unfaulted_run(fault, extension); }) -
+                       mapped_run.first;
+  } else if (thread.request->is_first_write) {
+    record_scattered_write(thread, fault, fault.page);
+  }
   if (std::exchange(thread.checkpoint_stall, nullptr)) {
     thread.resolution_time = clock_.now();
   }
@@ -136,14 +144,14 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   for (const PageIndex page : thread.held_pages) {
     pages_.holds.hold(page, get_hold_time(thread.refault_count));
   }
-  request_next_pages(thread, fault, run);
+  request_next_pages(thread, fault, fault.access == Access::kWrite ? mapped_run : run);
 }
 
 void FaultHandler::request_next_pages(Thread& thread, const PageFault& fault, PageRun run) {
   const PageRun region = access_.get_region(fault.page);
   PageRun prefetch_run = thread.predictor.get_prefetch_run(region);
   if (thread.request->is_first_write) {
-    access_.claim_surrounding_pages(fault.page);
+    access_.claim_surrounding_pages(run.count > kMaxRunPageCount ? run.end() - 1 : fault.page);
     // A page that a claim did not get belongs to another node's partition.
     prefetch_run = pages_.table.take_while(prefetch_run,
                                            [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned(); });
@@ -187,15 +195,29 @@ PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) 
 
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {
   barrier_predictor_.record_fault(fault.client, run, fault.access);  // Once it is woken, the task may end its phase.
+  map_unfaulted_run(fault, run);
+}
+
+void FaultHandler::map_unfaulted_run(const PageFault& fault, PageRun run) {
   pages_.mapping.map(fault.client, run, fault.access);
   cache_.record_use(run.first);
   working_sets_.record_fault(fault.client, run, fault.access);
 }
 
-void FaultHandler::follow_stride(StridePredictor& strides, const PageFault& fault) {
+void FaultHandler::record_scattered_write(Thread& thread, const PageFault& fault, PageIndex page) {
+  // One ascending pass over a part of the pages, as with a short stride, gets only those pages.
+  const uint64_t previous_chunk = std::exchange(thread.first_write_chunk, get_chunk(page));
+  if (previous_chunk != UINT64_MAX && previous_chunk != get_chunk(page)) {
+    filler_.record_return(fault.client, page, [&](PageRun run) { map_unfaulted_run(fault, run); });
+  }
+}
+
+void FaultHandler::follow_stride(Thread& thread, const PageFault& fault) {
+  StridePredictor& strides = thread.strides_by_access[static_cast<size_t>(fault.access)];
   strides.record_fault(fault.page);
   const PageRun region = access_.get_region(fault.page);
   for (const PageRun run : strides.predict_runs(region)) {
+    const bool is_first_write = fault.access == Access::kWrite && pages_.table[run.first].storage == Storage::kZero;
     if (!pages_.table[run.first].is_local_for(fault.access) ||
         access_.try_acquire(run, fault.access, fault.client) != run) {
       break;
@@ -203,6 +225,9 @@ void FaultHandler::follow_stride(StridePredictor& strides, const PageFault& faul
     count_probe<"coherence.stride_mapped">();
     map_run(fault, run);
     strides.record_mapped_run(run);
+    if (is_first_write && run.count == 1) {
+      record_scattered_write(thread, fault, run.first);
+    }
   }
   for (const PageRun run : strides.predict_runs(region)) {
     access_.prefetch(run, fault.access);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coherence/barrier_predictor.h"
+#include "coherence/chunk_filler.h"
 #include "coherence/page_access.h"
 #include "coherence/run_predictor.h"
 #include "coherence/stride_predictor.h"
@@ -49,6 +50,7 @@ class FaultHandler : public AsyncScope {
     /// Rises with each such fault that closely follows `resolution_time`, and falls with each other one.
     uint32_t rapid_fault_count = 0;
     TimePoint resolution_time;
+    uint64_t first_write_chunk = UINT64_MAX;  ///< That of the thread's last first write, if it has made one.
   };
 
   void handle_fault(const PageFault& fault);
@@ -59,8 +61,12 @@ class FaultHandler : public AsyncScope {
   /// Maps the dirty pages on both sides of `run`, within its chunk. Returns `run` extended by those after it.
   PageRun restore_chunk_access(const PageFault& fault, PageRun run);
   void map_run(const PageFault& fault, PageRun run);
+  /// The same without a record in the BarrierPredictor, for pages that the woken thread has yet to reach.
+  void map_unfaulted_run(const PageFault& fault, PageRun run);
   /// Maps the pages after that of `fault` that have arrived, and requests more.
-  void follow_stride(StridePredictor& strides, const PageFault& fault);
+  void follow_stride(Thread& thread, const PageFault& fault);
+  /// For a first write to `page` that continues no stream.
+  void record_scattered_write(Thread& thread, const PageFault& fault, PageIndex page);
 
   Clock& clock_;
   LocalPages& pages_;
@@ -69,6 +75,8 @@ class FaultHandler : public AsyncScope {
   PageAccess& access_;
   BarrierPredictor& barrier_predictor_;
   WorkingSets& working_sets_;
+  WriteExtender extender_{pages_, cache_, writeback_, access_};
+  ChunkFiller filler_{clock_, pages_, cache_, writeback_, access_, extender_};
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;
 };
 

@@ -25,6 +25,18 @@ void FrameCache::install(PageRun run, const Buffer& data) {
     FLOE_CHECK(data.size() == run.get_byte_count(), "{} bytes for {} pages", data.size(), run.count);
     pages_.mapping.write_frames(run.first * kPageSize, data);
   }
+  set_resident(run);
+}
+
+void FrameCache::install_zeros_in_background(const std::vector<PageRun>& runs) {
+  finish_deletions({runs.front().first, runs.back().end() - runs.front().first});
+  pages_.mapping.allocate_frames_in_background(runs);
+  for (const PageRun run : runs) {
+    set_resident(run);
+  }
+}
+
+void FrameCache::set_resident(PageRun run) {
   for (const PageIndex page : run.get_pages()) {
     PageEntry& entry = pages_.table[page];
     FLOE_CHECK(!entry.is_resident, "page {}", page);

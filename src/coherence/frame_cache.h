@@ -15,6 +15,8 @@ class FrameCache : public AsyncScope {
 
   /// Gives frames to `run`, which has none, holding `data`, or zeros if `data` is empty.
   void install(PageRun run, const Buffer& data);
+  /// The same for zero pages of one chunk that no access waits for yet.
+  void install_zeros_in_background(const std::vector<PageRun>& runs);
   /// Frees the frames of the resident pages of `range`. A reader stops being one; an owner stays one.
   void drop(PageRun range);
   /// Frees the frames of deleted pages, one slice in each turn of the event loop. Clients can read them until then.
@@ -28,6 +30,7 @@ class FrameCache : public AsyncScope {
   uint64_t get_resident_count() const { return resident_count_; }
 
  private:
+  void set_resident(PageRun run);
   Future<> free_deleted_slices();
   bool is_above(uint64_t sixteenths_of_limit) const;
   void schedule_eviction(Duration delay);

@@ -147,6 +147,18 @@ void PackedEntries::load_block(uint64_t block, EntryBlock& entries) const {
   }
 }
 
+PageState PackedEntries::get_state(PageIndex page) const {
+  const auto group = groups_.find(page / kGroupPageCount);
+  if (group == groups_.end()) {
+    return PageState();
+  }
+  const Runs& runs = group->second.runs;
+  const uint64_t offset = page % kGroupPageCount;
+  const auto run = std::ranges::upper_bound(runs, offset, {},
+                                            [](const Run& other) -> uint64_t { return other.first + other.count; });
+  return run != runs.end() && run->first <= offset ? run->state : PageState();
+}
+
 PackedEntries::Groups::iterator PackedEntries::erase_runs(Groups::iterator group,
                                                           absl::FunctionRef<bool(const Run&)> predicate) {
   Runs& runs = group->second.runs;

@@ -37,6 +37,7 @@ class PackedEntries {
   void store_block(uint64_t block, const EntryBlock& entries);
   /// `entries` has only default entries.
   void load_block(uint64_t block, EntryBlock& entries) const;
+  PageState get_state(PageIndex page) const;
   /// `range` consists of whole blocks. It visits only the runs of the two groups at its ends.
   ErasedEntries erase(PageRun range);
   /// Returns the lowest block, from `first_block`, with an entry that is not the default.

@@ -80,13 +80,15 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
     }
   }
   complete(*request, pages_.table.take_while(window, allows_access));
-  loader_.read_ahead(window);
+  if (!request->is_prediction) {
+    loader_.read_ahead(window);
+  }
 }
 
 PageRun PageAccess::try_acquire(PageRun window, Access access, ClientId client) {
   PageRun run{window.first, 0};
-  const auto request =
-      std::make_shared<AccessRequest>(AccessRequest{.window = window, .access = access, .client = client});
+  const auto request = std::make_shared<AccessRequest>(
+      AccessRequest{.window = window, .access = access, .client = client, .is_prediction = access == Access::kWrite});
   request->on_ready = [&run](const Result<PageRun>& result) { run = result ? *result : run; };
   acquire(request);
   request->on_ready = nullptr;
@@ -123,6 +125,14 @@ void PageAccess::claim_surrounding_pages(PageIndex page) {
   if (level_ < StopLevel::kTransfersStopped && requester_.may_claim_pages()) {
     for (const PageRun run : predict_claims(pages_.table, page, get_region(page))) {
       count_probe<"coherence.claim">();
+      requester_.claim_pages(run);
+    }
+  }
+}
+
+void PageAccess::claim_pages(PageRun range) {
+  if (level_ < StopLevel::kTransfersStopped && requester_.may_claim_pages()) {
+    for (const PageRun run : find_claimable_runs(pages_.table, range)) {
       requester_.claim_pages(run);
     }
   }

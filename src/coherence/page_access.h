@@ -28,6 +28,7 @@ struct AccessRequest {
   std::optional<ClientId> client;
   /// Set by `acquire` if this is a write, and the first page had not been written or was discarded.
   bool is_first_write = false;
+  bool is_prediction = false;  ///< No thread has reached the pages, so they start no read-ahead.
 };
 
 /// Drives a local access through the protocol until its page allows it.
@@ -50,6 +51,8 @@ class PageAccess : public AsyncScope {
   /// Claims untouched pages around `page`; see `predict_claims`. Does nothing during a stop. Only for the `on_ready` of
   /// a request to write `page`.
   void claim_surrounding_pages(PageIndex page);
+  /// The same for all the untouched pages of `range`, which is in one chunk.
+  void claim_pages(PageRun range);
   /// `page` is in a region.
   PageRun get_region(PageIndex page) const { return get_region_pages(regions_, page); }
   /// Fails with kInvalidArgument unless the `size` bytes at `offset` of the space lie inside one region.

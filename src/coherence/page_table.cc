@@ -33,6 +33,11 @@ EntryBlock& PageTable::unpack_block(uint64_t block) {
   return *entries;
 }
 
+PageState PageTable::get_state(PageIndex page) const {
+  const auto block = blocks_.find(get_block(page));
+  return block != blocks_.end() ? (*block->second)[page % kBlockPageCount] : packed_.get_state(page);
+}
+
 void PageTable::pack_block(uint64_t block, const EntryBlock& packed_entries) {
   const auto is_equal = [](const PageEntry& left, const PageEntry& right) {
     return left == right && left.location == right.location;
@@ -148,10 +153,11 @@ void PageTable::set_writable(PageRun run) {
 }
 
 PageRun PageTable::clear_writable(PageRun range) {
-  const std::vector<PageRun> runs = writable_pages_.erase(range);
+  const std::vector<PageRun> runs = writable_pages_.find_spans(range);
   if (runs.empty()) {
     return {};
   }
+  writable_pages_.clear(range);
   PageIndex cleared_end = range.first;
   for (const PageRun run : runs) {
     // Whole blocks need not be unpacked.

@@ -26,7 +26,7 @@ inline constexpr PageRun kWholeSpace{0, kSpacePageCount};
 class PageTable : public AsyncScope {
  public:
   static constexpr uint64_t kBlockPageCount = std::tuple_size_v<EntryBlock>;
-  static constexpr size_t kMaxUnpackedBlockCount = 128;
+  static constexpr size_t kMaxUnpackedBlockCount = 512;
   static_assert(kSpacePageCount / kBlockPageCount < std::numeric_limits<BlockIndex>::max());
   static constexpr BlockIndex get_block(PageIndex page) { return static_cast<BlockIndex>(page / kBlockPageCount); }
   static constexpr PageRun get_block_run(uint64_t block) { return {block * kBlockPageCount, kBlockPageCount}; }
@@ -35,6 +35,9 @@ class PageTable : public AsyncScope {
   ~PageTable();
 
   PageEntry& operator[](PageIndex page) { return get_entries(get_block(page))[page % kBlockPageCount]; }
+
+  /// Unlike `operator[]`, it unpacks no block.
+  PageState get_state(PageIndex page) const;
 
   /// Returns the longest prefix of `run` whose pages satisfy `predicate(page, entry)`.
   template <typename Predicate>

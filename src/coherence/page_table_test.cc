@@ -107,6 +107,7 @@ TEST(PageTableTest, RunsOfSlicesCoverEachEntryOnceAndKeepChanges) {
     ASSERT_EQ(expected, model.lower_bound(range.end()));
   }
   for (const auto& [page, entry] : model) {
+    ASSERT_TRUE(table.get_state(page) == entry) << "page " << page;
     ASSERT_TRUE(table[page] == entry && table[page].location == entry.location) << "page " << page;
   }
 }

@@ -54,6 +54,7 @@ uint64_t RunPredictor::predict_page_count(PageTable& table, PageIndex page, Acce
 void RunPredictor::record_mapped_run(PageRun run) {
   Stream& stream = streams_.front();
   stream.run = run;
+  stream.page_count += run.count;
   stream.fetched_page_count += stream.is_fetching ? run.count : 0;
   const uint64_t decayed_count = std::min(stream.short_run_count, 2 * kMinShortRunCount) * 3 / 4;
   stream.short_run_count = run.count <= kShortRunPageCount ? stream.short_run_count + 1 : decayed_count;

@@ -31,12 +31,15 @@ class RunPredictor {
   uint64_t get_request_page_count() const;
   /// Whether the last fault continued a stream.
   bool is_sequential() const { return streams_.front().window_page_count > 0; }
+  /// The pages that the stream of the last fault has got so far.
+  uint64_t get_stream_page_count() const { return streams_.front().page_count; }
 
  private:
   struct Stream {
     PageRun run;
     Access access = Access::kRead;
     uint64_t window_page_count = 0;  ///< 0 until a second fault has confirmed the stream.
+    uint64_t page_count = 0;
     uint64_t fetched_page_count = 0;
     uint64_t short_run_count = 0;  ///< Each long run lowers it.
     bool is_fetching = false;      ///< The page of the last fault was not local.

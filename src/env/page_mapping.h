@@ -89,6 +89,10 @@ class PageMapping {
   virtual Future<> wait_for_frames(PageRun run) = 0;
   /// Allocates zero-filled frames for `run`, which has none.
   virtual void allocate_frames(PageRun run) = 0;
+  /// The same off the event loop, for `runs` of one chunk in ascending order.
+  virtual void allocate_frames_in_background(std::vector<PageRun> runs) = 0;
+  /// Whether a `map` of `run` for writing would block for an earlier allocation, write or copy.
+  virtual bool are_frames_busy(PageRun run) = 0;
   /// Fills the frames that `run` has with zeros. No client can write them. Cheap for those that no client maps.
   virtual void zero_frames(PageRun run) = 0;
   /// Unmaps `run` from every client and frees its frames.

@@ -146,6 +146,23 @@ TEST_F(ClientTest, FrameOfACopyThatTheTaskHasUnmappedStaysButCannotBeRead) {
   EXPECT_EQ(get_fault_count(), 2);
 }
 
+TEST_F(ClientTest, BackgroundAllocationZeroesAKeptFrame) {
+  store_word(0, 1);
+  for (uint64_t phase = 1; phase <= 2; ++phase) {
+    node->run([phase](State& state) {
+      state.mapping->write_frames(5 * kPageSize, Buffer::copy_from(std::string(kPageSize, 'x')));
+      state.mapping->map_runs(std::array{PageGrant{state.faults.at(0).client, {5, 1}, Access::kRead, phase}});
+    });
+    client->mapping->get_revocations().end_phase(phase);
+    node->run([](State& state) { state.mapping->free_frames({5, 1}); });
+  }
+  node->run([](State& state) {
+    EXPECT_NE(read_frame_word(state, 5), 0);
+    state.mapping->allocate_frames_in_background({{4, 3}});
+    EXPECT_EQ(read_frame_word(state, 5), 0);
+  });
+}
+
 TEST_F(ClientTest, TaskThatServesACancelledRevocationNeitherHangsNorKeepsItsAccess) {
   store_word(0, 1);
   node->run([](State& state) {

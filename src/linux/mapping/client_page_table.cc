@@ -22,7 +22,7 @@ constexpr size_t kMaxEmptyChunkCount = 1024;
 
 /// One ioctl takes about 0.2 ms for so many pages, and a copy of their frames 10 ms.
 constexpr uint64_t kMaxIoctlPageCount = 2048;
-/// The slices of one background call, which outlasts several polls of the event loop.
+/// The slices for each thread of one background call, which outlasts several polls of the event loop.
 constexpr size_t kMaxQueuedSliceCount = 32;
 
 /// Each ioctl costs a TLB shootdown, so one covers all runs of a chunk. The pages between them share their page table,
@@ -181,12 +181,13 @@ void ClientPageTable::apply_revocations() {
 void ClientPageTable::write_protect(PageRun run) {
   apply_revocations();
   revocations_.cancel_requests(run);
-  if (const std::vector<PageRun> runs = merge_runs(writable_.erase(run)); !runs.empty()) {
+  if (const std::vector<PageRun> runs = merge_runs(writable_.find_spans(run)); !runs.empty()) {
+    writable_.clear(run);
     change_protection(runs, UFFDIO_WRITEPROTECT_MODE_WP);
   }
 }
 
-bool ClientPageTable::advance_protection(PageRun& range) {
+bool ClientPageTable::advance_protection(PageRun& range, size_t thread_count) {
   if (!protecting_runs_.empty() && !is_blocked()) {
     if (const std::optional<PageTableWorker::Outcome> outcome = worker_->take_late_outcome()) {
       record_protection(*outcome);
@@ -197,15 +198,15 @@ bool ClientPageTable::advance_protection(PageRun& range) {
     }
   }
   const bool was_queue_empty = queued_runs_.empty();
-  for (size_t count = 0; was_queue_empty && range.count > 0 && count < kMaxQueuedSliceCount; ++count) {
+  for (size_t count = 0; was_queue_empty && range.count > 0 && count < kMaxQueuedSliceCount * thread_count; ++count) {
     const PageRun slice = writable_.find_slice(range, kMaxIoctlPageCount);
-    std::ranges::copy(merge_runs(writable_.find_runs(slice)), std::back_inserter(queued_runs_));
+    std::ranges::copy(merge_runs(writable_.find_spans(slice)), std::back_inserter(queued_runs_));
     range = {slice.end(), range.count - slice.count};
   }
   if (is_blocked()) {
     // The call in progress may still have to protect its runs, so they are copied too.
     for (const PageRun run : protecting_runs_) {
-      if (!writable_.find_runs(run).empty()) {
+      if (writable_.contains_any(run)) {
         write_protect(run);
         return false;
       }
@@ -223,7 +224,8 @@ bool ClientPageTable::advance_protection(PageRun& range) {
   queued_runs_.clear();
   worker_->start_call({.request = UFFDIO_WRITEPROTECT,
                        .runs = {protecting_runs_.begin(), protecting_runs_.end()},
-                       .mode = UFFDIO_WRITEPROTECT_MODE_WP});
+                       .mode = UFFDIO_WRITEPROTECT_MODE_WP,
+                       .thread_count = thread_count});
   return false;
 }
 
@@ -241,7 +243,7 @@ void ClientPageTable::interrupt_protection() {
 void ClientPageTable::record_protection(const PageTableWorker::Outcome& outcome) {
   for (size_t index = 0; const PageRun run : std::exchange(protecting_runs_, {})) {
     if (index++ < outcome.run_count) {
-      writable_.erase(run);
+      writable_.clear(run);
     } else if (!is_retired()) {
       queued_runs_.push_back(run);
     }
@@ -270,7 +272,7 @@ void ClientPageTable::record_unmap(PageRun run) {
 }
 
 void ClientPageTable::forget_entries(PageRun run) {
-  writable_.erase(run);
+  writable_.clear(run);
   for (const PageRun removed_run : mapped_.erase(run)) {
     for (uint64_t chunk = get_chunk(removed_run.first); chunk <= get_chunk(removed_run.end() - 1); ++chunk) {
       if (!maps_any_page(get_chunk_pages(chunk))) {

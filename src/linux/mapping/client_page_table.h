@@ -56,7 +56,7 @@ class ClientPageTable {
   void write_protect(PageRun run);
   /// Advances the background write protection, and removes the pages that it has queued from the front of `range`.
   /// Returns true once all of `range` has been protected. While blocked, each call copies a slice of frames.
-  bool advance_protection(PageRun& range);
+  bool advance_protection(PageRun& range, size_t thread_count);
   /// Installs the entry of an allowed `page`, and of those after it, again if they were dropped, and wakes the threads
   /// blocked on it.
   void restore(PageIndex page);

@@ -122,14 +122,17 @@ void write_frames(int file, PageRun run, uint64_t offset, const Buffer& source) 
 /// An `access` to `runs`, which the first thread that calls `complete` executes.
 class FrameFile::Operation {
  public:
-  Operation(std::vector<PageRun> runs, Access access, Callback function)
-      : runs_(std::move(runs)), access_(access), function_(std::move(function)) {
+  Operation(std::vector<PageRun> runs, Access access, Callback function, uint64_t buffered_page_count = 0)
+      : runs_(std::move(runs)),
+        access_(access),
+        buffered_page_count_(buffered_page_count),
+        function_(std::move(function)) {
     std::ranges::sort(runs_, {}, &PageRun::first);
   }
 
   bool is_complete() const { return is_complete_; }
-  bool is_writing(PageRun run) const { return !is_complete_ && conflicts_with(run, Access::kRead); }
-  uint64_t get_written_page_count() const { return access_ == Access::kWrite ? runs_.front().count : 0; }
+  bool delays(PageRun run, Access access) const { return !is_complete_ && conflicts_with(run, access); }
+  uint64_t get_buffered_page_count() const { return buffered_page_count_; }
 
   bool conflicts_with(PageRun run, Access access) const {
     if (access == Access::kRead && access_ == Access::kRead) {
@@ -153,6 +156,7 @@ class FrameFile::Operation {
  private:
   std::vector<PageRun> runs_;
   const Access access_;
+  const uint64_t buffered_page_count_;  ///< Of a write.
   std::mutex mutex_;
   Callback function_;
   std::atomic<bool> is_complete_ = false;
@@ -200,6 +204,23 @@ void FrameFile::allocate(PageRun run) {
   for (const PageRun file_run : find_file_runs(run)) {
     submit_write(file_run, 0, {});
   }
+}
+
+void FrameFile::allocate_in_background(std::vector<PageRun> runs) {
+  const PageRun span{runs.front().first, runs.back().end() - runs.front().first};
+  auto window = hidden_pages_.contains_any(span) ? nullptr : obtain_window(span);
+  for (const PageRun run : runs) {
+    window ? complete_operations(run, Access::kWrite) : allocate(run);
+  }
+  if (!window) {
+    return;
+  }
+  auto allocate_runs = [file = file_.get(), runs, window = std::move(window)] {
+    for (const PageRun run : window->allocate_frames(runs)) {
+      write_frames(file, run, 0, {});
+    }
+  };
+  submit(std::make_shared<Operation>(std::move(runs), Access::kWrite, std::move(allocate_runs))).detach();
 }
 
 void FrameFile::write(uint64_t offset, Buffer source) {
@@ -310,14 +331,14 @@ void FrameFile::complete_operations(PageRun run, Access access) {
   });
 }
 
-bool FrameFile::has_pending_writes(PageRun run) const {
-  return std::ranges::any_of(operations_, [run](const auto& operation) { return operation->is_writing(run); });
+bool FrameFile::has_pending_operations(PageRun run, Access access) const {
+  return std::ranges::any_of(operations_, [&](const auto& operation) { return operation->delays(run, access); });
 }
 
 Future<> FrameFile::wait_for_writes(PageRun run) {
   std::vector<Future<>> writes;
   for (const std::shared_ptr<Operation>& operation : operations_) {
-    if (operation->is_writing(run)) {
+    if (operation->delays(run, Access::kRead)) {
       writes.push_back(operation->completed.wait());
     }
   }
@@ -336,7 +357,7 @@ void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {
   }
   uint64_t queued_page_count = 0;
   for (auto operation = operations_.rbegin(); operation != operations_.rend(); ++operation) {
-    queued_page_count += (*operation)->get_written_page_count();
+    queued_page_count += (*operation)->get_buffered_page_count();
     if (queued_page_count >= kMaxQueuedPageCount) {
       (*operation)->complete();
     }
@@ -348,7 +369,7 @@ void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {
       write_frames(file, run, offset, source);
     }
   };
-  submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(write_run))).detach();
+  submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(write_run), run.count)).detach();
 }
 
 std::shared_ptr<const FrameWindow> FrameFile::obtain_window(PageRun run) {

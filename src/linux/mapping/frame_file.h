@@ -40,6 +40,8 @@ class FrameFile {
 
   /// Allocates zero-filled frames for the pages of `run` that have none.
   void allocate(PageRun run);
+  /// The same for `runs` of one chunk, in ascending order, on the compute pool.
+  void allocate_in_background(std::vector<PageRun> runs);
   /// Copies `source` to byte `offset`, and allocates the frames as needed.
   void write(uint64_t offset, Buffer source);
   void read(uint64_t offset, std::span<std::byte> destination);
@@ -61,7 +63,7 @@ class FrameFile {
   Future<> truncate();
   /// Returns once no earlier operation conflicts with an `access` to `run`.
   void complete_operations(PageRun run, Access access);
-  bool has_pending_writes(PageRun run) const;
+  bool has_pending_operations(PageRun run, Access access) const;
   /// Completes once every earlier write to `run` has taken effect.
   Future<> wait_for_writes(PageRun run);
 

@@ -107,6 +107,18 @@ TEST_F(FrameFileTest, CompletedOperationsAreVisibleThroughTheDescriptor) {
   EXPECT_EQ(last_byte, std::byte{7});
 }
 
+TEST_F(FrameFileTest, BackgroundAllocationKeepsPresentFramesAndPrecedesLaterWrites) {
+  file->write(20 * kPageSize, make_buffer(kPageSize, std::byte{1}));
+  file->allocate_in_background({{0, 100}, {200, 312}});
+  file->write(300 * kPageSize, make_buffer(kPageSize, std::byte{2}));
+  const Buffer actual = Buffer::allocate(512 * kPageSize);
+  file->read(0, actual.span());
+  EXPECT_EQ(std::ranges::count(actual.span(), std::byte{0}), 510 * kPageSize);
+  EXPECT_EQ(actual.data()[20 * kPageSize], std::byte{1});
+  EXPECT_EQ(actual.data()[300 * kPageSize], std::byte{2});
+  EXPECT_EQ(get_status(file->get_descriptor()).st_blocks * 512, 412 * kPageSize);
+}
+
 TEST_F(FrameFileTest, NoQueuedWriteFollowsTruncation) {
   const Buffer block = make_buffer(128 * kPageSize, std::byte{1});
   for (uint64_t index = 0; index < 64; ++index) {

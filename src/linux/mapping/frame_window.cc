@@ -40,4 +40,18 @@ size_t FrameWindow::fill_frames(PageIndex first_page, std::span<const std::byte>
   return static_cast<size_t>(std::max<int64_t>(copy.copy, 0));
 }
 
+std::vector<PageRun> FrameWindow::allocate_frames(std::span<const PageRun> runs) const {
+  const auto get_address = [this](PageIndex page) { return address_ + (page - pages_.first) * kPageSize; };
+  std::vector<PageRun> incomplete_runs;
+  for (const PageRun run : runs) {
+    uffdio_zeropage request{.range = {reinterpret_cast<uintptr_t>(get_address(run.first)), run.get_byte_count()},
+                            .mode = UFFDIO_ZEROPAGE_MODE_DONTWAKE};
+    if (::ioctl(userfault_, UFFDIO_ZEROPAGE, &request) != 0) {
+      incomplete_runs.push_back(run);
+    }
+  }
+  ::madvise(get_address(runs.front().first), (runs.back().end() - runs.front().first) * kPageSize, MADV_DONTNEED);
+  return incomplete_runs;
+}
+
 }  // namespace floe

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/pages.h"
 #include "base/result.h"
@@ -27,6 +28,8 @@ class FrameWindow {
   /// Copies the whole pages of `source` to new frames from `first_page` on, and returns the number of bytes copied.
   /// It stops at a page that has a frame, or if the kernel refuses memory.
   size_t fill_frames(PageIndex first_page, std::span<const std::byte> source) const;
+  /// Allocates zero-filled frames for `runs`, which ascend. Returns those in which it stopped, as `fill_frames` does.
+  std::vector<PageRun> allocate_frames(std::span<const PageRun> runs) const;
 
  private:
   const int userfault_;

@@ -28,6 +28,9 @@ constexpr int kRefillFactor = 4;
 /// Nothing waits for a background call, so its timeout is long enough for a thread on an overloaded machine.
 constexpr Duration kBackgroundIoctlTimeout = 1s;
 
+/// Starting a thread takes about as long as protecting one run of a background call.
+constexpr size_t kMinRunCountPerThread = 4;
+
 /// The common layout of uffdio_continue, uffdio_poison and, without the last field, uffdio_writeprotect.
 struct IoctlArguments {
   uffdio_range range;
@@ -208,15 +211,28 @@ PageTableWorker::Outcome PageTableWorker::execute_call(Channel& channel, const C
                "UFFDIO_WRITEPROTECT failed with errno {}", error_number);
     return !has_skipped_pages;
   };
-  Outcome outcome;
-  do {
-    if (const PageRun run = call.runs[outcome.run_count++]; !change_protection(run) && run.count > 1) {
-      for (const PageIndex page : run.get_pages()) {
-        change_protection({page, 1});
+  // Each run that is taken is completed, so the processed runs are a prefix.
+  std::atomic<size_t> next_index = 0;
+  const auto protect_runs = [&] {
+    for (size_t index = 0; (next_index == 0 || !channel.is_interrupted) && (index = next_index++) < call.runs.size();) {
+      if (const PageRun run = call.runs[index]; !change_protection(run) && run.count > 1) {
+        for (const PageIndex page : run.get_pages()) {
+          change_protection({page, 1});
+        }
       }
     }
-  } while (outcome.run_count < call.runs.size() && !channel.is_interrupted);
-  return outcome;
+  };
+  // They inherit this thread's descriptor table and name.
+  std::vector<std::jthread> helpers;
+  try {
+    while (helpers.size() + 1 < std::min(call.thread_count, call.runs.size() / kMinRunCountPerThread)) {
+      helpers.emplace_back(protect_runs);
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads are only slower.
+  }
+  protect_runs();
+  helpers.clear();
+  return {.run_count = std::min<size_t>(next_index, call.runs.size())};
 }
 
 void PageTableWorker::serve_calls(Channel& channel) {

@@ -41,6 +41,7 @@ class PageTableWorker {
     std::optional<Duration> lease_expiry;
     /// For UFFDIO_CONTINUE: runs whose write protection it also removes.
     std::vector<PageRun> unprotected_runs;
+    size_t thread_count = 1;  ///< The most threads that protect the runs, in parallel.
   };
   struct Outcome {
     int error_number = 0;

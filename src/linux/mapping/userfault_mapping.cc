@@ -19,7 +19,7 @@ constexpr uint64_t kFaultLookaheadPageCount = 128;
 
 constexpr Duration kBlockedCallPollPeriod = 2ms;
 /// A worker has its own descriptor table, so it cannot wake the event loop.
-constexpr Duration kProtectionPollPeriod = 500us;
+constexpr Duration kProtectionPollPeriod = 200us;
 
 /// Protecting so many pages takes 1 ms, freeing them 5 ms, and copying them for a hung client 40 ms.
 constexpr uint64_t kSlicePageCount = 8192;
@@ -147,6 +147,14 @@ void UserfaultMapping::allocate_frames(PageRun run) {
   frames_->allocate(run);
 }
 
+void UserfaultMapping::allocate_frames_in_background(std::vector<PageRun> runs) {
+  for (const PageRun run : runs) {
+    stale_pages_.clear(run);
+    free_kept_frames(run);
+  }
+  frames_->allocate_in_background(std::move(runs));
+}
+
 void UserfaultMapping::zero_frames(PageRun run) {
   stale_pages_.insert(run);
   for (const auto& [client, page_table] : page_tables_) {
@@ -245,10 +253,11 @@ Future<> UserfaultMapping::protect_page_tables(PageTables page_tables, PageRun r
     remaining_ranges.emplace_back(page_table, range);
   }
   while (true) {
+    const size_t thread_count = compute_.get_thread_limit() / std::max<size_t>(remaining_ranges.size(), 1);
     for (size_t index = 0; index < std::min(remaining_ranges.size(), compute_.get_thread_limit());) {
       auto& [weak_page_table, remaining_range] = remaining_ranges[index];
       if (const auto page_table = weak_page_table.lock();
-          page_table && !page_table->advance_protection(remaining_range)) {
+          page_table && !page_table->advance_protection(remaining_range, std::max<size_t>(thread_count, 1))) {
         ++index;
       } else {
         remaining_ranges.erase(remaining_ranges.begin() + static_cast<ptrdiff_t>(index));
@@ -341,7 +350,7 @@ void UserfaultMapping::wait_for_faults(ClientId client) {
 void UserfaultMapping::handle_faults(ClientId client) {
   for (const PageFault& fault : page_tables_.at(client)->read_faults()) {
     // Mapping frames that are still being written would block the event loop.
-    if (const PageRun run{fault.page, kFaultLookaheadPageCount}; frames_->has_pending_writes(run)) {
+    if (const PageRun run{fault.page, kFaultLookaheadPageCount}; frames_->has_pending_operations(run, Access::kRead)) {
       frames_->wait_for_writes(run).then(guard([this, fault](const Result<>& /*result*/) { handle_fault(fault); }));
     } else {
       handle_fault(fault);

@@ -50,6 +50,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
   Future<> wait_for_frames(PageRun run) override { return frames_->wait_for_writes(run); }
   void allocate_frames(PageRun run) override;
+  void allocate_frames_in_background(std::vector<PageRun> runs) override;
+  bool are_frames_busy(PageRun run) override { return frames_->has_pending_operations(run, Access::kWrite); }
   void zero_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
