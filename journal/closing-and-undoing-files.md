@@ -100,6 +100,7 @@ A restore undid another program's write in place whenever the job's writes expla
 
 - A signal can end a write at any page. The log therefore ends with what each page of each thread's last call adds, and the restore searches for the calls that did not finish.
 - The offsets of concurrent appends are unknown. For those files only the sum that ignores offsets is compared, so a program that only reorders bytes is not noticed.
+- Not measured: what the checksum adds to a large write, whose bytes the observer now reads.
 - No observer can tell whose store changed a mapped file. Leaving every such file would keep the job's later writes, so it is restored, named, and its replaced blocks are kept in a copy.
 
 ## Costs
