@@ -34,6 +34,24 @@ enum class Action : uint8_t {
   kAlarm
 };
 
+/// Restores the links of `node` once `leader` no longer leads. The simulated leader finds no relay for its own links,
+/// and `node` may have become a host, whose loss is beyond the fault model.
+void end_isolation_with_leadership(CheckedCluster& cluster, NodeId node, NodeId leader) {
+  NetworkFabric& fabric = cluster.get_world().fabric;
+  if (fabric.get_options().relay_delay == kForever) {
+    return;
+  }
+  if (cluster.get_record().leader == leader) {
+    cluster.get_scheduler().schedule(
+        500ms, [&cluster, node, leader] { end_isolation_with_leadership(cluster, node, leader); });
+    return;
+  }
+  for (const NodeId peer : subtract_nodes(cluster.get_world().get_node_ids(), {node})) {
+    fabric.unblock(node, peer);
+    fabric.unblock(peer, node);
+  }
+}
+
 class ViewChangeAlarm {
  public:
   ViewChangeAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, PowerEvents& power,
@@ -308,7 +326,7 @@ class ViewChangeAlarm {
     }
   }
 
-  /// It counts as a death, since the leader may change.
+  /// It counts as a death, since the node may be dropped when the leader changes.
   void isolate_with_leader(NodeId node) {
     spdlog::info("sim: node {} reaches only the leader", node);
     NetworkOptions& network = cluster_.get_world().fabric.get_options();
@@ -316,6 +334,7 @@ class ViewChangeAlarm {
     faults_.schedule_repair(1h, [&network] { network.relay_delay = kForever; });
     const NodeId leader = cluster_.get_record().leader;
     block_links(cluster_, faults_, node, subtract_nodes(cluster_.get_world().get_node_ids(), {leader}), 1h);
+    end_isolation_with_leadership(cluster_, node, leader);
   }
 
   void reboot_node() {

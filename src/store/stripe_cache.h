@@ -71,7 +71,7 @@ class StripeCache : public AsyncScope {
   /// Returns the last arena, with room for `size` bytes, or null.
   ArenaPointer reserve_arena(size_t size, Admission admission);
   std::list<ArenaPointer>::iterator select_victim();
-  ArenaPointer evict_arena(std::list<ArenaPointer>::iterator arena);
+  ArenaPointer evict_arena(std::list<ArenaPointer>::iterator position);
   Future<> copy_blocks(store::StripeId stripe_id, Buffer blocks);
   Future<> allow_discard(ArenaPointer arena);
 
