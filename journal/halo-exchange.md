@@ -26,6 +26,24 @@ about 14 GB/s. Every hop through a node adds two wake-ups on a core that a task 
 
 - A waiting task yielded its core at each poll. On a machine with a load average of 80, that gave the core away for a time slice. A task with a core of its own now
   polls for 2 ms first. On 8 nodes there, one run each, in steps/s: Jacobi 1024 from 792 to 4,567, `small-tiles` from 42 to 323, and `substeps` from 8.2 to 30.
+  A later run of the new code gave 1,963, 175 and 13, so the size of the gain is not known.
+
+## Speed so far
+
+`bench/exchange.py --runs 1`, with libfloe and the nodes built with -O1, while other work kept the load average of the 32 cores above 60. The results were equal.
+Each figure is one run, and the same program varied by a factor of 2.5 between runs. So **no target has been shown to be met**, and nothing has been profiled.
+
+| Case | 8 nodes, relative to MPI over TCP | 2 nodes of 4 tasks | Target |
+|---|---|---|---|
+| `layers` | 0.59 | 0.69 | 0.9 |
+| `substeps` | 0.63 | 0.42 | 0.9 |
+| `small-tiles` | 0.72 | 0.56 | |
+| `jacobi-small` | 0.95 | 0.23 | 0.95 |
+| `allreduce` | 0.70 | 0.54 | 1.0 |
+
+The scheduler shares a busy core among sessions. With all ranks in one session, MPI was 3 to 12 times slower than Floe, which measured only that. Each rank now has a
+session, which favours MPI on 2 nodes. The next step is a Release build on idle cores. The suspects are the second copy of sends above 512 KiB, the signal at the
+end of each step, and the node, which polls on the task's core for 50 ms after each notification.
 
 ## Not done
 
