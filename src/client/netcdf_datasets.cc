@@ -18,9 +18,8 @@
 namespace floe {
 namespace {
 
-constexpr int kInvalidIdError = -33;   // NC_EBADID
-constexpr int kReadOnlyError = -37;    // NC_EPERM
-constexpr int kDefineModeError = -39;  // NC_EINDEFINE
+constexpr int kInvalidIdError = -33;  // NC_EBADID
+constexpr int kReadOnlyError = -37;   // NC_EPERM
 
 /// The entry points of one copy of libnetcdf.
 struct NetcdfLibrary {
@@ -103,6 +102,7 @@ bool sync_dataset(const NetcdfLibrary& library, int dataset, int format, int mod
   // From netcdf.h.
   constexpr int kClassicFormat = 1;
   constexpr int kHdf5Format = 2;
+  constexpr int kParallelClassicFormat = 4;
   constexpr int kZarrFormat = 10;
   constexpr int kMemoryModes = 0x0008 | 0x8000;
   constexpr int kPersistMode = 0x4000;
@@ -124,7 +124,8 @@ bool sync_dataset(const NetcdfLibrary& library, int dataset, int format, int mod
       return code == 0 && library.enter_define_mode(dataset) == 0;
     }
   }
-  return (format == kClassicFormat || format == kHdf5Format) && library.sync_dataset(dataset) == 0;
+  return (format == kClassicFormat || format == kHdf5Format || format == kParallelClassicFormat) &&
+         library.sync_dataset(dataset) == 0;
 }
 
 std::string get_dataset_path(const NetcdfLibrary& library, int dataset) {
@@ -169,20 +170,5 @@ bool flush_datasets(std::set<std::string>& flushed_paths) {
 }
 
 void close_datasets() { std::ranges::for_each(find_libraries(), close_library_datasets); }
-
-Result<> sync_datasets() {
-  Result<> result = Ok{};
-  for (const NetcdfLibrary& library : find_libraries()) {
-    for (int index = 1; index <= INT_MAX >> 16 && library.get_dataset_count() > 0; ++index) {
-      // Its peers may be in the same collective call, so a failure does not end the loop.
-      if (const int code = library.sync_dataset(index << 16);
-          code != 0 && code != kInvalidIdError && code != kReadOnlyError && code != kDefineModeError) {
-        result =
-            make_error(ErrorCode::kSystem, "cannot sync the NetCDF dataset with ncid {}: error {}", index << 16, code);
-      }
-    }
-  }
-  return result;
-}
 
 }  // namespace floe

@@ -5,8 +5,6 @@
 #include <set>
 #include <string>
 
-#include "base/result.h"
-
 namespace floe {
 
 /// These two are safe while another thread uses the library.
@@ -19,8 +17,5 @@ bool flush_datasets(std::set<std::string>& flushed_paths);
 
 /// Closes the datasets that the program has left open.
 void close_datasets();
-
-/// For an MPI rank, whose datasets may be parallel: calls nc_sync, and nothing else, on each.
-Result<> sync_datasets();
 
 }  // namespace floe

@@ -21,7 +21,7 @@ using ipc::RankControl;
 
 /// A waiting rank calls MPI at intervals that grow from the first of these to the second.
 constexpr Duration kMinProgressInterval = 20us;
-constexpr Duration kMaxProgressInterval = 2ms;
+constexpr Duration kMaxProgressInterval = 10ms;
 
 struct Rank {
   /// Null outside `floe mpirun`.
@@ -66,12 +66,13 @@ void wait_for_agent(RankControl& control, const auto& is_over, const auto& make_
 /// The process may be killed after the save, and a restore keeps exactly what its files hold now.
 Result<> flush_rank_files() {
   flush_fortran_units();
-  const Result<> datasets = sync_datasets();
+  std::set<std::string> dataset_paths;
+  const bool are_datasets_flushed = !has_open_datasets() || flush_datasets(dataset_paths);
   flush_unclosed_streams();
   std::cout.flush();
   std::clog.flush();
-  const Result<> streams = flush_c_streams();
-  return datasets ? streams : datasets;
+  FLOE_RETURN_IF_ERROR(flush_c_streams());
+  return are_datasets_flushed ? Result<>(Ok{}) : Error{ErrorCode::kSystem, "cannot flush an open NetCDF dataset"};
 }
 
 Result<> complete_save(Rank& rank, std::string_view failure) {

@@ -400,6 +400,13 @@ Future<> LocalTask::handle_rank_report(const wire::ReportRanksRequestT& report) 
   save_delay_ = from_seconds(std::min(report.save_seconds, to_seconds(24h)));
   save_bytes_ = report.save_bytes;
   drain_output();
+  if (report.outcome == wire::SaveOutcome::kSaved && process_) {
+    for (const std::string& path : process_->list_open_files({}).paths) {
+      if (has_compressed_suffix(path)) {  // It is complete only once it is closed.
+        reports_.push_new_event(index_, wire::TaskEventKind::kFileDamaged, path);
+      }
+    }
+  }
   if (index_ != 0) {
     return Ok{};
   }

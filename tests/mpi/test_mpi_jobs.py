@@ -239,6 +239,15 @@ def test_ranks_get_the_arguments_and_the_environment(cluster):
     assert sorted(result.stdout.splitlines()) == expected_lines
 
 
+def test_open_compressed_file_is_named(cluster, ring):
+    cluster.create(1, checkpoint_interval="off")
+    command = ["sh", "-c", 'exec "$0" . 64 9>>log.gz', ring.program]
+    cluster.run("mpirun", "--name=ring", "--ranks=1", "--state-size=64B", "--background", "--", *command)
+    ring.wait_for_progress()
+    cluster.run("checkpoint")
+    assert ring.get_status()["untruncated_files"] == [str(ring.directory / "log.gz")]
+
+
 def test_program_runs_under_plain_mpirun(cluster, ring):
     ring.set_file("stop")
     assert "result" in cluster.run_program("mpirun", "-n", 2, ring.program, ring.directory, 64).stdout
