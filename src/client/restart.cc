@@ -12,6 +12,7 @@
 #include "client/fortran_units.h"
 #include "client/mpi_progress.h"
 #include "client/netcdf_datasets.h"
+#include "client/system_calls.h"
 #include "ipc/rank_control.h"
 
 namespace floe {
@@ -44,6 +45,7 @@ Rank load_rank() {
     fmt::print(stderr, "floe: {}\n", control.error().message);
     std::_Exit(EXIT_FAILURE);
   }
+  exempt_socket_writes();  // Open MPI sends each message over TCP with writev.
   return {.control = *control, .directory = directory};
 }
 
