@@ -23,7 +23,8 @@ def compare_speed(cluster: IsolatedCluster, program: Path, arguments: argparse.N
     del cluster.environment["OMPI_MCA_mpi_yield_when_idle"]
     if arguments.tcp:
         cluster.environment.update(OMPI_MCA_btl="self,tcp", OMPI_MCA_btl_tcp_if_include="lo")
-    cores = sorted(os.sched_getaffinity(0))[: arguments.ranks]
+    nodes = map(cluster.get_process_group, range(arguments.nodes))
+    cores = [core for process_id in nodes for core in sorted(os.sched_getaffinity(process_id))]
     # Each rank has the same core as in the job.
     bind = f'set -- {" ".join(map(str, cores))} "$@"; shift ${{OMPI_COMM_WORLD_RANK:-$PMI_RANK}}; core=$1; '
     bind += 'while [ "$1" != -- ]; do shift; done; shift; exec taskset -c $core "$@"'
@@ -32,7 +33,8 @@ def compare_speed(cluster: IsolatedCluster, program: Path, arguments: argparse.N
         plain: list[float] = []
         protected: list[float] = []
         for _ in range(arguments.repeats):
-            launch: list[Argument] = ["mpirun", "-bind-to", "none", "-n", arguments.ranks, "sh", "-c", bind, "sh", "--"]
+            launch: list[Argument] = [f"mpirun.{arguments.implementation}", "-bind-to", "none", "-n", arguments.ranks]
+            launch += ["sh", "-c", bind, "sh", "--"]
             plain += list_values("steps_per_second", cluster.run_program(*launch, *command).stdout)
             options = ["--name=model", f"--ranks={arguments.ranks}", "--state-size=1MB"]
             protected += list_values("steps_per_second", cluster.run("mpirun", *options, "--", *command).stdout)
@@ -86,7 +88,7 @@ def main() -> None:
     parser.add_argument("--implementation", choices=["openmpi", "mpich"], default="openmpi")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--ranks", type=int, default=8, help="for speed")
-    parser.add_argument("--cells", type=int, nargs="+", default=[10_000, 1_000_000], help="for speed, of each rank")
+    parser.add_argument("--cells", type=int, nargs="+", default=[10_000, 100_000], help="for speed, of each rank")
     parser.add_argument("--seconds", type=float, default=2, help="for speed, of each run")
     parser.add_argument("--tcp", action="store_true", help="for speed: Open MPI uses no shared memory")
     parser.add_argument("--hot-ranks", type=int, default=4)

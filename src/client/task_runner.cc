@@ -80,7 +80,11 @@ bool has_unread_bytes(int descriptor) {
   return ::ioctl(descriptor, FIONREAD, &byte_count) == 0 && byte_count > 0;
 }
 
+std::atomic<bool> may_task_poll = true;
+
 }  // namespace
+
+void disable_task_polling() { may_task_poll = false; }
 
 Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program program) {
   task_ = task;
@@ -196,12 +200,16 @@ Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
   if (status == Status::kPending) {
     record_compute_end();
     const TimePoint spin_end_time = std::chrono::steady_clock::now() + kPeerSpinTime;
-    while (has_own_core_ && awaits_only_tasks(channels) && std::chrono::steady_clock::now() < spin_end_time &&
-           !is_over()) {
+    while (may_task_poll && has_own_core_ && awaits_only_tasks(channels) &&
+           std::chrono::steady_clock::now() < spin_end_time && !is_over()) {
     }
   }
   if (status == Status::kPending) {
-    poller_.wait(is_over, [&] { sleep_until(is_over); });
+    if (may_task_poll) {
+      poller_.wait(is_over, [&] { sleep_until(is_over); });
+    } else {
+      sleep_until(is_over);
+    }
   }
   if (status == Status::kPending) {
     return make_error(ErrorCode::kDisconnected, "lost the node at {}", task_.client->connection->get_socket_path());

@@ -11,6 +11,9 @@
 
 namespace floe {
 
+/// Makes every wait of this process's task sleep at once, because another process computes on its cores.
+void disable_task_polling();
+
 /// Runs the steps of this process's task, and blocks in their waits. The collectives may be called by any one thread
 /// at a time while a step runs.
 class TaskRunner {

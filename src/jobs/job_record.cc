@@ -86,7 +86,7 @@ Result<> validate_run_request(const wire::RunJobRequestT& request) {
     return make_error(ErrorCode::kInvalidArgument, "{} append-only files have {} sizes", request.append_files.size(),
                       request.append_file_sizes.size());
   }
-  if (request.mpi_launcher.empty() != (request.state_size == 0) ||
+  if (request.mpi_launcher.empty() != (request.state_size == 0) || request.state_size > kSpaceSize ||
       (request.state_size > 0 &&
        (!request.is_restartable || (request.save_signal != 0 && !request.replaces_processes)))) {
     return make_error(ErrorCode::kInvalidArgument, "the MPI options of job '{}' contradict each other", request.name);

@@ -19,18 +19,25 @@ using ipc::RankControl;
 using wire::SaveOutcome;
 
 /// How often an agent looks at its processes and at the request to yield.
-constexpr Duration kAgentPollPeriod = 10ms;
+constexpr Duration kAgentPollPeriod = 25ms;
 constexpr Duration kRoundPeriod = 250ms;
+/// A wake-up that is this much early still begins the round.
+constexpr Duration kClockTolerance = 1ms;
 /// Until every rank has started.
-constexpr Duration kStartRoundPeriod = 20ms;
+constexpr Duration kStartRoundPeriod = 10ms;
 /// From a request to yield until the ranks know the call at which they save.
-constexpr Duration kRequestDelay = 40ms;
+constexpr Duration kRequestDelay = 55ms;
 /// The failure of one rank makes others fail, so the agents wait this long and then name the first.
 constexpr Duration kFailureDelay = 100ms;
 /// With a `save_signal`, how long the other ranks may outlive one that has exited, beyond the time that it took.
 constexpr Duration kRankExitTimeout = 10s;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+/// Each wake-up of an agent preempts its rank, which delays all ranks. So the agents of all machines wake together.
+Duration get_time_to_multiple(Duration period) {
+  return period - std::chrono::system_clock::now().time_since_epoch() % period;
+}
 
 uint64_t get_token() {
   uint64_t token = 0;
@@ -171,7 +178,8 @@ Agent::Round Agent::describe_state(const floe_task& task) {
 
 Agent::Round Agent::wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round) {
   const bool is_starting = last_round.is_starting != 0;
-  const TimePoint due_time = get_time() + (is_starting ? kStartRoundPeriod : kRoundPeriod);
+  const TimePoint due_time =
+      get_time() + get_time_to_multiple(is_starting ? kStartRoundPeriod : kRoundPeriod) - kClockTolerance;
   while (true) {
     const uint32_t completion_count = rank_.get_control().completion_count;
     const Round state = describe_state(task);
@@ -181,7 +189,8 @@ Agent::Round Agent::wait_for_round(const floe_task& task, const Round& last_stat
         get_time() >= due_time) {
       return state;
     }
-    ipc::wait_for_increment(rank_.get_control().completion_count, completion_count, kAgentPollPeriod);
+    ipc::wait_for_increment(rank_.get_control().completion_count, completion_count,
+                            get_time_to_multiple(is_starting ? kStartRoundPeriod : kAgentPollPeriod));
   }
 }
 

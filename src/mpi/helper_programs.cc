@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <sys/prctl.h>
 
+#include "client/task_runner.h"
 #include "client/termination_filter.h"
 #include "mpi/agent.h"
 #include "wire/task_protocol.h"
@@ -27,6 +28,7 @@ int run_agent(std::span<char*> arguments) {
   ::prctl(PR_SET_NAME, kRankAgentName);
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that `kill_descendants` finds orphans.
   install_initial_termination_filter();
+  disable_task_polling();
 
   floe_client* client = nullptr;
   uint32_t rank = 0;

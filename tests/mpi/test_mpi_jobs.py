@@ -175,6 +175,29 @@ def test_periodic_checkpoints_continue_after_an_invalid_save(cluster, ring):
     ring.finish()
 
 
+def test_job_of_a_group_saves_and_rolls_back_alone(cluster, ring):
+    cluster.create(3, checkpoint_interval="off")
+    ring.start("--group=ocean")
+    ring.wait_for_progress()
+    cluster.run("checkpoint", "--group=ocean")
+    saved_step = ring.get_saved_step()
+    for _ in range(2):  # These saves are in no cut.
+        ring.wait_for_progress()
+        cluster.run("pause", "ring")
+        cluster.run("resume", "ring")
+    ring.wait_for_progress()
+    ring.set_file("invalid")
+    cluster.run("checkpoint", "--group=default")
+    cluster.run("checkpoint", "--group=ocean", exit_code=1)
+    ring.set_file("invalid", False)
+    generation = cluster.get_status()["generation"]
+    cluster.run("restore", "--group=ocean", "--yes")
+    assert ring.wait_for_events("start", 4) == saved_step
+    assert cluster.get_status()["generation"] == generation
+    assert_lines_are_unique(ring.finish())
+    wait_until(lambda: cluster.get_status()["regions"] == [], "the region of the saves is deleted")
+
+
 def test_detach_waits_for_a_valid_save(cluster, ring):
     cluster.create(4, checkpoint_interval="off")
     ring.start()

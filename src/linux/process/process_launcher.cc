@@ -294,8 +294,10 @@ Future<> ProcessLauncher::expire_undo_logs(UndoLogLocation location, FileVersion
 uint64_t ProcessLauncher::measure_free_memory() const { return ipc::measure_rank_directory_space(); }
 
 Result<std::shared_ptr<SharedMemory>> ProcessLauncher::create_shared_memory(size_t size, Callback on_notification) {
-  auto handle_notification = [&loop = loop_, on_notification = std::move(on_notification)]() mutable {
-    loop.record_round_start();
+  auto handle_notification = [this, on_notification = std::move(on_notification)]() mutable {
+    if (polling_token_.use_count() > 1) {
+      loop_.record_round_start();
+    }
     on_notification();
   };
   return asio::use_service<SharedMemoryRegistry>(loop_.get_context())
@@ -309,6 +311,10 @@ Result<std::unique_ptr<TaskProcess>> ProcessLauncher::launch(const TaskCommand& 
         ipc::remove_unused_rank_directories();  // A killed agent has left its rank's restart files in memory.
         return Ok{};
       }).detach();
+      on_exit(status);
+    };
+  } else {
+    callbacks.on_exit = [token = polling_token_, on_exit = std::move(callbacks.on_exit)](ExitStatus status) mutable {
       on_exit(status);
     };
   }

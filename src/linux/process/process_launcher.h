@@ -72,6 +72,8 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   /// As `inspect_files`, which precedes each launch, last saw them.
   LinkTargets link_targets_;
   LaunchObserver launch_observer_;
+  /// Shared with each process that is not the agent of an MPI rank. Only their rounds are worth polling for.
+  const std::shared_ptr<Ok> polling_token_ = std::make_shared<Ok>();
   size_t pending_operation_count_ = 0;
 };
 
