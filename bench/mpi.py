@@ -47,11 +47,9 @@ def time_saves(cluster: IsolatedCluster, program: Path, arguments: argparse.Name
     create_cluster(cluster, arguments)
     hot_size, cold_size = round(arguments.hot_size * MEGABYTE), round(arguments.cold_size * MEGABYTE)
     sizes = [hot_size] * arguments.hot_ranks + [cold_size] * (arguments.nodes - arguments.hot_ranks)
-    cluster.run(
-        *["mpirun", "--name=model", f"--ranks={arguments.nodes}", f"--state-size={sum(sizes)}B", "--background", "--"],
-        *[program, "--sleep=50", f"--hot-ranks={arguments.hot_ranks}", f"--hot-bytes={hot_size}"],
-        f"--cold-bytes={cold_size}",
-    )
+    options = ["--name=model", f"--ranks={arguments.nodes}", f"--state-size={sum(sizes)}B", "--background"]
+    size_options = [f"--hot-ranks={arguments.hot_ranks}", f"--hot-bytes={hot_size}", f"--cold-bytes={cold_size}"]
+    cluster.run("mpirun", *options, "--", program, "--sleep=50", *size_options)
     roofline = get_roofline_seconds(arguments, sizes)
     print(f"{sum(sizes) / MEGABYTE:.0f} MB; roofline {roofline:.2f} s")
     for count, command in enumerate(["checkpoint", "freeze"] * arguments.repeats, start=1):
@@ -99,7 +97,8 @@ def main() -> None:
         directory = Path(name)
         source = CHECKOUT / "bench" / "speed" / "mpi_saves.cc"
         program = compile_mpi_program(f"mpicxx.{arguments.implementation}", [source], directory / "model", "-std=c++20")
-        with IsolatedCluster(directory, select_implementation(arguments.implementation, directory)) as cluster:
+        cluster = IsolatedCluster(directory, select_implementation(arguments.implementation, directory))
+        with cluster:
             if arguments.measurement == "own-disk":
                 time_own_disk(cluster, arguments)
             else:

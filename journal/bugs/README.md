@@ -164,6 +164,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L431](L431-node-reaches-one-peer.md) | A node that reached only the leader stalled a view change and an alarm's freeze | fixed |
 | [L432](L432-early-cut-on-upper-bound.md) | A short alarm interrupted a job with most of its time left | fixed |
 | [L420](L420-short-alarm-waits-for-dropped-node.md) | A short alarm waited for a node that had been dropped | fixed |
+| [H460](H460-invalid-save-ends-checkpoints.md) | An invalid save of an MPI job ended the periodic checkpoints | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |

@@ -83,6 +83,7 @@ void Agent::prepare_launch(const AgentGroup& group, uint64_t job_step) {
 }
 
 void Agent::release_rank() {
+  ipc::signal_descendants(::getpid(), SIGCONT);
   RankControl& control = rank_.get_control();
   control.failure_code = save_result_ ? ErrorCode{} : save_result_.error().code;
   ipc::store_message(control.save_failure, save_result_ ? "" : save_result_.error().message);
@@ -245,6 +246,8 @@ floe_step_result Agent::end_step(const floe_task& task, SaveOutcome outcome, con
   if (options_.replaces_processes) {
     kill_descendants();  // The home may roll their files back once the step has ended.
   }
+  // If the job then moves or pauses, no process notices that those of other tasks are killed first.
+  ipc::signal_descendants(::getpid(), SIGSTOP);
   store_.write_directory(task.step_index);
   send_report({.step_index = store_.get_header().step_index,
                .outcome = outcome,

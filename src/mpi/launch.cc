@@ -159,6 +159,7 @@ Result<> Launch::start_launcher(const std::string& launcher) {
                                                {"plm_rsh_no_tree_spawn", "1"},
                                                {"if_base_do_not_resolve", "1"},
                                                {"rtc", "^hwloc"},
+                                               {"ess_base_forward_signals", "none"},
                                                {"odls_base_sigkill_timeout", "0"}}) {
       options.arguments.insert(options.arguments.end(), {"--mca", name, value});
     }

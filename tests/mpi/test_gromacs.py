@@ -13,7 +13,7 @@ SOL 648
 """
 PARAMETERS = "nsteps = -1\ndt = 0.001\nrcoulomb = 0.7\nrvdw = 0.7\ncoulombtype = reaction-field\n"
 MDRUN = "gmx_mpi -quiet -nobackup mdrun -reprod -ntomp 1 -pin off -s water.tpr"
-# As in docs/mpi.md.
+# As in docs/mpi-models.md.
 SCRIPT = f'cpt=$FLOE_RESTART_DIRECTORY/state.cpt; exec {MDRUN} -cpi "$cpt" -cpo "$cpt"'
 CHECK = """if [ $FLOE_EXIT_STATUS = 0 ]; then echo finished
 elif [ $FLOE_SAVE_REQUESTED = 1 ] && [ $FLOE_EXIT_STATUS = 1 ]; then echo saved; fi"""
