@@ -24,6 +24,8 @@ those cores in the second and third runs. The first ran before the last two chan
 | Re-dirtying, GB/s | 1.2, 1.1, 1.2 | 3.0, 1.5, 3.5 | |
 | Time lost to a checkpoint, over its duration | 0.58, 0.86, 0.74 | 0.49, 0.81, 0.60 | **0.2: missed** |
 
+A later run, with that fix, gave 0.27, 0.19 and 0.23, a stall of 71 ms/GiB, 2.0 GB/s and 0.30. The earlier code's random first touch was 0.03,
+with 256 MiB. With one thread and 1 GiB, sequential first touch was 0.75 GB/s against 0.76 before: no gain, at 0.71 and 0.84 of anonymous memory.
 No run had a quiet machine. The checkpoint with little state was not measured again.
 
 ## What each change gained

@@ -214,7 +214,11 @@ PageTableWorker::Outcome PageTableWorker::execute_call(Channel& channel, const C
   // Each run that is taken is completed, so the processed runs are a prefix.
   std::atomic<size_t> next_index = 0;
   const auto protect_runs = [&] {
-    for (size_t index = 0; (next_index == 0 || !channel.is_interrupted) && (index = next_index++) < call.runs.size();) {
+    while (next_index == 0 || !channel.is_interrupted) {
+      const size_t index = next_index++;
+      if (index >= call.runs.size()) {
+        return;
+      }
       if (const PageRun run = call.runs[index]; !change_protection(run) && run.count > 1) {
         for (const PageIndex page : run.get_pages()) {
           change_protection({page, 1});
