@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/pages.h"
 #include "control/cluster_record.h"
 #include "wire/admin.fbs.h"
 
