@@ -18,8 +18,10 @@ PageIndex WriteExtender::extend_stream(ClientId client, PageIndex end, uint64_t 
     return end;
   }
   const PageRun region = access_.get_region(end - 1);
-  // Links end where the earlier stream did, and those of the next array must not continue them.
-  const bool follows_links = pages_.table[end - 1].continues_write;
+  // The fault's own run may have passed the end of the earlier stream, and the next array's links must not continue it.
+  const uint64_t recent_count = std::min<uint64_t>(stream_page_count - 1, kChunkPageCount);
+  const auto is_linked = [](PageIndex /*page*/, const PageEntry& entry) { return entry.continues_write; };
+  const bool follows_links = pages_.table.take_while({end - recent_count, recent_count}, is_linked).end() == end;
   const uint64_t max_page_count = std::min(stream_page_count / (follows_links ? 1 : 8), kMaxExtensionPageCount);
   const PageIndex max_end = std::min(region.end(), end + max_page_count);
   const auto is_expected = [&](PageIndex page, const PageEntry& entry) {
