@@ -104,7 +104,14 @@ the shares of a profile say more than the totals, and the rates say nothing.
 | And the two rules below | 3.7, 3.2 | | 3.5, 3.5 | |
 | With an earlier form of the window's rule | 4.3 | 4.7, 6.1, 6.6 | 4.3 | 5.3, 6.9, 6.5 |
 
-The first and third rows' hot runs were alternated.
+The first and third rows' hot runs were alternated. A later alternation, at a load average of 60 to 70, compared d8cb1790, which also has that day's other changes:
+
+| | Freeze, hot | Freeze, even | Read, hot | Read, even |
+|---|---|---|---|---|
+| Before | 5.1 | 3.5 | 4.0 | 3.1 |
+| d8cb1790 | 10.6, 2.9 | 3.2, 2.9 | 8.1, 5.0 | 4.1, 4.3 |
+
+Its first hot run is unexplained, and its reads may have regressed. Four hot nodes of 256 froze in 1.03 times the roofline, in one run.
 
 **Records.** OpenSSL 3.0 has no VAES, and copies a record into its own buffer, into the BIO and out again. `src/tls` encrypts from a packet into the
 socket's buffer, and decrypts from there into a packet, with libipsec-mb. A record for each fragment would leave TLS 1.3's format, whose records have at
