@@ -111,7 +111,7 @@ The first and third rows' hot runs were alternated. A later alternation, at a lo
 | Before | 5.1 | 3.5 | 4.0 | 3.1 |
 | d8cb1790 | 10.6, 2.9 | 3.2, 2.9 | 8.1, 5.0 | 4.1, 4.3 |
 
-Its first hot run is unexplained, and its reads may have regressed. Four hot nodes of 256 froze in 1.03 times the roofline, in one run.
+Its first hot run is unexplained. Its reads are slower because they fill `store/stripe_cache`, whose first touches were 36% of an even read: 5.3, against 3.0 without that cache. Four hot nodes of 256 froze in 1.03 times the roofline, in one run.
 
 **Records.** OpenSSL 3.0 has no VAES, and copies a record into its own buffer, into the BIO and out again. `src/tls` encrypts from a packet into the
 socket's buffer, and decrypts from there into a packet, with libipsec-mb. A record for each fragment would leave TLS 1.3's format, whose records have at
