@@ -4,7 +4,7 @@
 |---|---|---|
 | T1 | Faulty alarms spared most controllers, the leader's link, the disks of three nodes, and racks after a join. | All are drawn, as are failing disks, unequal machines and alarms in any state that says `PROTECTED`. They found [L100](bugs/L100-sweep-blocks-flush.md), [L101](bugs/L101-publication-known-only-to-leader.md) and [H100](bugs/H100-restore-during-readmission.md). |
 | | | Still spared: hosts of tasks, which hold unsaved writes, and the leader's link if there is no third node to relay it. A short node timeout no longer spares it ([H104](bugs/H104-drop-before-the-relay.md)). |
-| T3 | Late disks counted as lost. Long faults hit two nodes, and long partitions are never partial. | Late disks beside old ones are drawn. The rest stays: a node that is dropped takes its disk with it, so a third exceeds the promise, and the simulator has no relay, which ends a real partial partition after 7 s. The campaign's `quorum-outage` and tests/test_outage_network.py cover both on real processes. |
+| T3 | Late disks counted as lost. Long faults hit two nodes, and long partitions are never partial. | Late disks beside old ones are drawn. The rest stays: a node that is dropped takes its disk with it, so a third exceeds the promise, and only `view-change-alarm` simulates the relay that ends a real partial partition after 7 s. The campaign's `quorum-outage` and tests/test_outage_network.py cover both on real processes. |
 | T4 | Any loss was allowed during an operator's restore. The battery was checked in 40% of long outages. | A loss is allowed only in a restore of the cut that the operator asked for. The other outages have faults of any size, so `protected-alarm` checks the deadline instead. |
 | T5 | Six fixes had no test. | 840b073 ([K33](bugs/README.md)) and 8d2dfa2 (`LinkLatency`) have one. Tests written for 5d430e5 and 83fe691 also passed without those fixes, and were discarded. f588f74 and a2d6cb6 were not tried. |
 | T6 | The campaign had no full, failed, hung or corrupt disk, and no rack. | `alarm-disk` has the first three, and found [L102](bugs/L102-no-space-for-a-seal.md). |
@@ -12,17 +12,65 @@
 At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
 ([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).
 
-## Changes to existing tests since 36616be
+## Changes to existing tests since c57a3f2
 
-The verdicts are model-labelled. A model that had written none of the changes read the difference between 36616be and the merged tree, for each
+The verdicts are model-labelled. A model that had written none of the changes read the difference between c57a3f2 and bdbc94eb, for each test,
+oracle, checker and simulator draw that lost or changed a line. It ran none of them.
+
+These are weaker, and may hide a loss:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `view-change-alarm` | After seed 54 had failed, it spares a present or former host whose mark is being recorded. | That such a node can die. Its write has not been granted, so it holds nothing, but the record may mark it, and the freeze then fails. The exemption asks the product (`is_recording`), and no test is expected to fail for it. |
+| | It spares the home of a running job, which can now be a mains node with no task. | The death of that node. It was droppable while the home of a job on laptops was a laptop. The manual states the limit. |
+| | A fifth of the deaths instead leave the node its link to the leader. After seed 100878 had failed, its other links return once that leader is replaced. | A node with one link across a change of leader. That a real leader then relays through its predecessor has no test: `test_writer_reaches_only_one_other_node` keeps its leader. |
+| `IncompleteLastRecordIsIgnored` | It truncates the undo log, where it zeroed bytes of the last record. | A torn record of full length, as after a host's crash. No test in src/linux/files damages a record's bytes. |
+
+These are weaker, but hide no loss:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `DetachPredictionTest` | It runs four seeds. Each must be within the prediction, but only the slowest within half of it. | The tightness for the other three. The bound is stricter. On ten seeds case 6 took 8.1 to 12.4 s, since the writer's choice of groups decides how many parities one holder computes, and the prediction of 20.3 s must cover the worst. |
+| `HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader` | It pauses the host at its first step, since it is droppable until then. | That no heartbeat has reported the task by then |
+| `DetachOfItsHomeMovesAFinishedJobThatNoCutHolds` | It accepts any changed group on the new home. | That the job is the cause, and not a mark for pages |
+| `PredictsNothingForIrregularReads` | Its intervals are a cycle, which is now learned. Its successor allows under 100 pushes in 1,000 random periods. The fixture accepts a push for any client. | That no page is pushed needlessly, and for which client |
+| `test_checkpoint_completes_beside_a_thread_that_outlives_its_task` | It is no longer an expected failure, but its log is now flushed, so no process exits. | The time of a cut that must end such a process. `test_cut_does_not_name_the_closed_file_of_a_lingering_process` checks only its files. |
+| `test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log` | `test_checkpoint_splits_no_log` replaces it, and is stricter for checkpoints. | The records of a log that a new process rotates. Only the truncation is tested across a pause. |
+| The expected failures of L39 and L41 | They pass with the same workloads. | What remains of each has no expected failure: a pool whose size is hidden too, and output that exceeds the unused credit. |
+
+The new scenario with groups runs after the other, so it weakens nothing. But it draws no `faulty-alarm`, `protected-alarm`, `view-change-alarm`,
+export or MPI job, and does not check that a cut which was requested on a paused node holds the earlier stores.
+
+The other changes are stricter, follow a signature, or follow a change of the right answer:
+
+| Test | Why it is as strict |
+|---|---|
+| test_failing_seed.py is deleted. | `DeathAfterReboots` scripts its faults at 8 timings, and must pass. |
+| `scripts/test` has no separate 128 seeds of `view-change-alarm`. | That event is now a default of the 2,048 seeds, which must reach its three probes. It also kills idle hosts. |
+| `kScriptedProbes` has seven more entries. | Each is new, and a scripted test names it. |
+| `AlarmFreezesWithANodeThatReachesOnlyTheLeader` passes with a simulated relay. | It also restores that node's write. A test on real processes covers the relay. |
+| The simulator's tasks with an odd index flush their file. | The others still exit, and the check of the file is unchanged. |
+| Half of the seeds use the cut cache. | The other half, the scripted tests and every power-on read the disks. |
+| `LaptopDiesAfterTheJobThatOnlyItRanHasStopped` expects a mains home. | It still requires the freeze. |
+| `KeepsAnsweringDuringADeletion`, the test of L212, and the constant case of K15 | They were expected failures, and now pass. K15's computed number is a new one. |
+| The tests of recreated Fortran and `w+` files expect no named file, and that of a mid-step NetCDF file expects `running`. | They check the records. `_pyio` and a thread keep the cases that are named or paused. |
+| The tests of `FILE.floe-1` use a detach or a pause. | A checkpoint no longer replaces those processes. |
+| The `directory` case of `test_restore_keeps_bytes_that_the_job_has_not_written` has another program append. | The job's own change is now undone, which a new test checks. |
+| floe-ocean's tests mark their random stress as downward. | An unmarked one is now refused, which a new test checks. |
+| libstopping_log stops a node in the call that logs. | It stopped the node once the log's writer thread had the line, which under load was after the commit that the line announces. The assertions are unchanged. |
+| `test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task` | It also requires the notice that a filter has ended. |
+| The helpers of test_restore.py and `TlsNetworkTest`, and the fake node | They read to the end, follow the new records, and answer a ping. |
+
+## Changes to existing tests from 36616be to c57a3f2
+
+The verdicts are model-labelled. A model that had written none of the changes read the difference between 36616be and the tree of that time, for each
 test, oracle and model that lost or changed a line. It ran none of them.
 
 These are weaker:
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It now happens at the process's exit, so the cut names the file, and the job does not fail (`test_cut_reports_a_fortran_file_that_could_not_be_written`). |
-| `test_cut_inside_a_restartable_step_holds_the_records_of_earlier_steps` | Its successor requires a pause that names the file. | The NetCDF records of earlier steps, which such a cut can now lack. The changelog says so. |
+| `test_failed_flush_fails_the_job` | Its Fortran case is deleted, with the flush after each step. | That a unit's failed write is reported ([L59](bugs/L59-forgotten-flush-errors.md)). It is now found at a cut, which names the file, and the job does not fail (`test_cut_reports_a_fortran_file_that_could_not_be_written`). |
 | `test_hdf5_file_of_the_latest_format_is_readable_before_the_first_step_after_a_move` | It requires that only in a cut. | That the file is readable between cuts |
 | `test_repeated_step_is_marked_and_loses_no_line` | Through a filter it compares sorted lines. | The order of the lines across the restore. That they now repeat is intended ([K22](bugs/K22-repeated-output.md)). |
 | `start_job_on_server` in test_task_files.py | Only the first process writes, because the next one's write blocked. | A cut beside a stalled `fsync`, for a program that writes at each start |
@@ -35,11 +83,10 @@ New checks that were relaxed after they had failed:
 
 | Check | Change | Verdict |
 |---|---|---|
-| The simulator's file of the ring job | It is drawn only if three exits fit in the deadline. | It hides a regression: with a slow exit every requested checkpoint fails. The manual states the limit, but no test is expected to fail for it. |
+| The simulator's file of the ring job | It is drawn only if three exits fit in the deadline. | It hides a regression: with a slow exit and a file that libfloe cannot flush, every requested checkpoint fails. The manual states the limit, but no test is expected to fail for it. |
 | | The simulator accepts a job that a cut has paused with an unclosed file, and resumes it. A file that is only named must now have every record. | Stricter for named files. But it does not check that the freeze had no time for the exit, so a needless pause passes. |
 | `BoundaryOracle` | It allows one heartbeat period, and half of a UPS's runtime. | Justified by the age of the reports, and by a deadline that no record shows. It cannot check a freeze of under two heartbeat periods. |
 | | It then also took the runtime that each node reports, and counted the flush twice. | The second follows the rule that a flush must fit at half speed. The first trusts the product, so a node that understates its runtime passes. It still fails three cases of `AlarmRuleTest` without the fix of L373, and one without that of L374. |
-| `DetachPredictionTest` | It runs four seeds. Each must be within the prediction, but only the slowest within half of it. | Stricter for the bound, weaker for its tightness. On ten seeds case 6 took 8.1 to 12.4 s, since the writer's choice of groups decides how many parities one holder computes. The prediction of 20.3 s must cover the worst choice. |
 | The fixture with a hand-over image | It expects its detached node to stay detached. | Justified: the detach had completed, and the check of the data is unchanged. |
 | The simulator's deaths | They block lanes, so that the repair of a partition restores no link. | Right for a death. A node that reaches only the leader is now drawn on purpose ([L431](bugs/L431-node-reaches-one-peer.md)). |
 | The simulator's copied nodes | Beside a lost disk, only expendable nodes are copied. | Justified: the other cases wait for `--without`, as documented. |
@@ -68,8 +115,6 @@ The other changes are stricter, move code, end an expected failure, or follow a 
 | The expected failures of W4, L57 and L60 | W4's has a real partition and is strict. The others also check the status's reason. |
 | The task programs and the campaign accept `FLOE_STOPPED` and `FLOE_OUTCOME_UNKNOWN`. | The checker counts such a write as possibly applied. |
 | The tests of host files and of floe-ocean's inputs | They require the refusal of what they accepted. |
-| libstopping_log stops a node in the call that logs. | It stopped the node once the log's writer thread had the line, which under load was after the commit that the line announces. The assertions of `test_power_cut_in_each_phase_of_a_freeze_restores_one_whole_cut` are unchanged. |
-| `test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task` | It also requires the notice that a filter has ended. |
 | `kScriptedProbes` has more entries. | Each is a new probe, which the default seeds need not reach. |
 
 ## Changes to existing tests from 66acf68 to 36616be
@@ -98,7 +143,7 @@ The other changes are stricter, move code, or follow a fix that changed the righ
 | Test | Why it is as strict |
 |---|---|
 | `CutOracle` accepts the thaw after a node's restart (L96). | Only once that process has been replaced, not in an outage, and never for an operator's freeze. |
-| `HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader` expects `degraded` (L53). | It still pauses the host before a heartbeat, and forbids its drop. |
+| `HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader` expects `degraded` (L53). | It still forbids the host's drop. |
 | `HomeThatAdoptedNewerPagesIsNotDropped` cuts the writer off (L7). | A drop is right once the hand-over image is saved, which `sim/handover_image_test.cc` checks. |
 | `PowerOnStopsIfANodeWithMemoryAnswersAtTheLastMoment` has no unsaved write (L9). | With one, the power-on must wait, which `StaleState` checks. It tries 100 timings, not 20. |
 | `LateNodeKeepsACutThatTwoOldDisksLack` removes two member files (L31). | The old disks would otherwise wait. It powers on 70 times, not twice. |
