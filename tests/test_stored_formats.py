@@ -9,11 +9,15 @@ and each whose index is a multiple of 2 or 3 is filled with that index, as doubl
 format-3.tar.gz holds the disks of 3 nodes. Its last cut is a freeze with a compressed stripe, which has units of every
 encoding, word size and order. The region "pages" is `make_format_3_image`, and the region "zeros" is 64 KiB of zeros.
 
+format-4.tar.gz holds the disks of 3 nodes. Its last cut is a freeze of two groups. The region "pages" of the default
+group is `make_format_4_image`, in packed units, and the region "notes" of the group "notes" is the text "notes".
+
 handover-image.tar.gz holds the disks of 5 nodes after a power cut. Cut 1 has a region filled with seed 1. Node 4 then
 filled it with seed 2 and detached, so the record has a hand-over image, which later releases lack. Node 3 is leaving.
 """
 
 import hashlib
+import itertools
 import math
 import re
 import struct
@@ -29,6 +33,7 @@ CLUSTER_IDS = {
     "format-1": "format-fixture",
     "format-2": "89bec3742978e73d",
     "format-3": "f3c3b40daa06e6af",
+    "format-4": "d039533c3314d9d6",
     "handover-image": "f35ec063de75ae63",
 }
 
@@ -86,6 +91,29 @@ def test_format_version_3_restores(cluster, tmp_path):
     install_fixture(cluster, "format-3", wiped_nodes=(0,))
     cluster.power_on()
     for region, expected in (("pages", make_format_3_image()), ("zeros", bytes(65536))):
+        cluster.run("export", region, tmp_path / region)
+        assert (tmp_path / region).read_bytes() == expected
+
+
+def make_format_4_image():
+    """Each unit has one word size, runs of zeros, and noise as the differences of one order."""
+    units = []
+    for code, bit_count in (("Q", 64), ("I", 32)):
+        for order in range(4):
+            count = 8 * 4096 * 8 // bit_count
+            noise = struct.unpack(f"<{count}{code.lower()}", hashlib.shake_128(b"floe").digest(8 * 4096))
+            words = [word >> 6 + noise[index // 8] % (bit_count - 12) for index, word in enumerate(noise)]
+            for _ in range(order):
+                words = list(itertools.accumulate(words))
+            words = [0] * 200 + [word % (1 << bit_count) or 1 for word in words[:-200]]
+            units.append(struct.pack(f"<{len(words)}{code}", *words))
+    return b"".join(units)
+
+
+def test_format_version_4_restores(cluster, tmp_path):
+    install_fixture(cluster, "format-4", wiped_nodes=(0,))
+    assert "notes" in [group["name"] for group in cluster.power_on()["groups"]]
+    for region, expected in (("pages", make_format_4_image()), ("notes", b"notes")):
         cluster.run("export", region, tmp_path / region)
         assert (tmp_path / region).read_bytes() == expected
 
