@@ -147,3 +147,8 @@ machines, where a relay still uses an idle node's processor to relieve the write
 - The store alone freezes 1,000 nodes with Zipf skew in 1.06 times the roofline (`store_benchmark 1000-zipf`). So the 1.5 of 1,000 processes on one machine
   has another cause, which was not profiled.
 - A freeze could encrypt straight from the frames, which no client writes then. That would save the copy and the writer's buffers.
+
+## Review of the record layer
+
+A model that had not written it read `src/tls` and `TlsConnection`, and ran nothing. It checked that each direction has its own secret from the exporter, the labels of the key
+schedule, the nonce, the key update, the constant-time comparison of tags, and that a failed record zeroes its plaintext and fails all later ones. It found no defect.
