@@ -228,6 +228,7 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
     }
   }
   std::vector<Future<wire::FlushedGroupT>> flushes;
+  flushes.reserve(groups.size());
   for (size_t index = 0; index < groups.size(); ++index) {
     flushes.push_back(flush_group(std::move(groups[index]), std::move(extents_by_group[index])));
   }

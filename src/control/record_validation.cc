@@ -36,9 +36,14 @@ Result<> validate_node_lists(const ClusterRecord& record) {
 Result<> validate_record(const ClusterRecord& record) {
   FLOE_RETURN_IF_ERROR(validate_node_lists(record));
   FLOE_RETURN_IF_ERROR(validate_regions(record.regions));
-  if (const std::vector<std::string> groups = list_groups(record);
-      std::ranges::adjacent_find(groups, std::greater_equal()) != groups.end()) {
+  const std::vector<std::string> groups = list_groups(record);
+  if (std::ranges::adjacent_find(groups, std::greater_equal()) != groups.end()) {
     return make_record_error(record, "the names of its groups are out of order");
+  }
+  for (const auto& cut : record.cuts) {
+    if (!std::ranges::binary_search(groups, cut->group)) {
+      return make_record_error(record, fmt::format("cut {} belongs to none of its groups", cut->id));
+    }
   }
   if (record.epoch > store::kMaxEpoch || record.mode > wire::Mode::MAX || record.next_region_page > kSpacePageCount) {
     return make_record_error(record, fmt::format("epoch {}, mode {} or next_region_page {} is out of range",

@@ -9,7 +9,9 @@ from mpi4py import MPI
 import floe
 
 communicator = MPI.COMM_WORLD
-path = floe.get_restart_directory() / "step"
+restart_directory = floe.get_restart_directory()
+assert restart_directory is not None
+path = restart_directory / "step"
 step = int(path.read_text()) if path.exists() else 0
 if communicator.rank == 0:
     text_file = open("history.txt", "a")
