@@ -181,6 +181,26 @@ def test_file_that_the_job_has_changed_through_a_new_link_is_named(cluster, jobs
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/input", f"{jobs.directory}/output"]
 
 
+@pytest.mark.parametrize("command", ["exec 3>>data; echo 2 > /dev/fd/3", "(echo 2 > /dev/stderr) 2>>data"])
+def test_truncation_through_the_name_of_a_descriptor_is_undone(cluster, jobs, command):
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "data").write_text("first\n")
+    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == []
+    assert (jobs.directory / "data").read_text() == "first\n"
+
+
+@pytest.mark.parametrize("command", ["echo 2 > .cache/new; mv .cache/new data", "mv data .cache/old"])
+def test_file_that_is_renamed_from_or_to_an_unlogged_path_is_named(cluster, jobs, command):
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "data").write_text("1\n")
+    (jobs.directory / ".cache").mkdir()
+    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
+
+
 def test_new_directory_with_a_file_of_another_program_is_kept_and_named(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     run_after_checkpoint(cluster, jobs, "os.system('mkdir output; echo 1 > output/result')")

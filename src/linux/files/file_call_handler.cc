@@ -47,6 +47,30 @@ bool is_same_file(const std::string& path, const struct statx& expected) {
 
 std::string get_own_link(const FileDescriptor& file) { return fmt::format("/proc/thread-self/fd/{}", file.get()); }
 
+/// Returns the descriptor that a name such as /dev/stderr or /dev/fd/3 stands for.
+std::optional<std::string> find_named_descriptor(const fs::path& name) {
+  if (name == "/dev/stdout" || name == "/dev/stderr") {
+    return name == "/dev/stdout" ? "1" : "2";
+  }
+  const fs::path parent = name.parent_path();
+  return parent == "/dev/fd" || parent == "/proc/self/fd" ? std::optional(name.filename().string()) : std::nullopt;
+}
+
+/// Returns 0 if `name` is absent from the directory of `path`.
+uint64_t read_mount_id(const PathArgument& path, const std::string& name) {
+  const FileDescriptor file =
+      open_path(FileDescriptor(::open(path.directory.c_str(), O_PATH | O_CLOEXEC)), name, O_NOFOLLOW);
+  struct statx status {};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) == 0 ? status.stx_mnt_id
+                                                                                                 : 0;
+}
+
+/// Whether the source exists, on the mount of the target's directory.
+bool can_rename(const FileCall& call) {
+  const uint64_t mount_id = read_mount_id(call.path, call.path.name);
+  return mount_id != 0 && mount_id == read_mount_id(call.new_path, fs::path(call.new_path.name).parent_path() / ".");
+}
+
 }  // namespace
 
 FileCallHandler::FileCallHandler(TaskCommand command, fs::path configured_directory, TaskFileState& state)
@@ -206,6 +230,13 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
   std::optional<ObservedFile> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0);
   if (!file && errno == ELOOP) {
     report_condition(FileEventKind::kOpened);
+    if (const std::optional<std::string> descriptor = find_named_descriptor(call.path.name)) {
+      const std::optional<ObservedFile> opened =
+          find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, *descriptor));
+      if (opened && S_ISREG(opened->mode)) {
+        log_open(call.flags, *opened);
+      }
+    }
     const std::scoped_lock lock(state_.mutex);
     state_.output_opener_ids.insert(call.thread_id);
   }
@@ -279,12 +310,20 @@ void FileCallHandler::handle_write(const FileCall& call, const ObservedFile& fil
 void FileCallHandler::handle_rename(const FileCall& call) {
   const std::optional<ObservedFile> source = find_file(call.path, false);
   const std::optional<ObservedFile> target = find_file(call.new_path, false);
-  if (!source || !target || source->mode == 0 || ((call.flags & RENAME_NOREPLACE) != 0 && target->mode != 0)) {
+  if ((source && source->mode == 0) || (target && target->mode != 0 && (call.flags & RENAME_NOREPLACE) != 0)) {
     return;
   }
-  restart_tracker_.handle_rename(*source, *target);
-  if (!is_declared_file(source->path) && !is_declared_file(target->path)) {
-    log_changes(describe_rename(source->path, target->path, call.flags));
+  if (source && target) {
+    restart_tracker_.handle_rename(*source, *target);
+    if (!is_declared_file(source->path) && !is_declared_file(target->path)) {
+      return log_changes(describe_rename(source->path, target->path, call.flags));
+    }
+  }
+  // The other name is not logged, so undoing this one could destroy the file's only copy. A restore names it instead.
+  for (const std::optional<ObservedFile>& file : {source, target}) {
+    if (file && can_rename(call)) {
+      log_changes({{.path = file->path, .flags = kHasChangedContents | kHasUnloggedFiles}});
+    }
   }
 }
 
