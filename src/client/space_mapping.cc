@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -131,12 +132,17 @@ Result<> SpaceMapping::register_with_node() {
   if (!descriptors[0]) {
     return make_system_error("cannot duplicate the userfaultfd");
   }
-  Result<FileDescriptor> queue_file = ipc::create_revocation_file();
-  FLOE_RETURN_IF_ERROR(queue_file);
-  Result<std::shared_ptr<ipc::RevocationQueue>> queue = ipc::map_revocation_queue(*queue_file);
-  FLOE_RETURN_IF_ERROR(queue);
-  revocations_.emplace(*std::move(queue), userfault_.get());
-  descriptors.push_back(*std::move(queue_file));
+  // RLIMIT_FSIZE also limits a memfd. Without a shared queue, the node revokes all pages itself.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < sizeof(ipc::RevocationQueue)) {
+    revocations_.emplace(std::make_shared<ipc::RevocationQueue>(), userfault_.get());
+  } else {
+    Result<FileDescriptor> queue_file = ipc::create_revocation_file();
+    FLOE_RETURN_IF_ERROR(queue_file);
+    Result<std::shared_ptr<ipc::RevocationQueue>> queue = ipc::map_revocation_queue(*queue_file);
+    FLOE_RETURN_IF_ERROR(queue);
+    revocations_.emplace(*std::move(queue), userfault_.get());
+    descriptors.push_back(*std::move(queue_file));
+  }
   FLOE_RETURN_IF_ERROR(
       connection_.call(wire::RegisterMappingRequestT{.accepts_lock = true}, kForever, std::move(descriptors)));
   client_lock_ = connection_.take_descriptors();
