@@ -7,7 +7,7 @@ Testers and developers (all models) reproduced each of these, or found it in the
 | Area | What happens | Cause |
 |---|---|---|
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
-| Task files | After a checkpoint a step renames a file of 300 MB, rewrites a small one and creates a third. A restore undoes none of them, names them, and the job runs on. It has no expected failure. | A renamed file returns as a copy, so one beyond the log's limit cannot, and `is_removed_file_lost` then keeps every file that could hold its bytes. Renaming it back would need no copy. |
+| Task files | After a checkpoint a step renames a file of 300 MB, rewrites a small one and creates a third. A restore undoes none of them, names them, and the job runs on. A deleted file that a user creates again has the same effect, and is the expected failure in `tests/bindings/test_file_rollback.py`. | A renamed file returns as a copy, so one beyond the log's limit cannot, and `is_removed_file_lost` then keeps every file that could hold its bytes. Renaming it back would need no copy. |
 | Task files | In one simulated run, a `--restartable` job repeated a step's record after a freeze in mid-step, and the file was not named. | Probably: a checkpoint inside that step, at a yield, had advanced the file version past the record, and the restore names only later changes. |
 
 ## Not diagnosed
@@ -17,6 +17,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Area | What was seen |
 |---|---|
 | Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
+| Overload | At a load average over 100, an alarm of 1 s that had failed was once reported as `unknown`, with the false reason that an earlier cut was running. By reading, only 12 ms separate the end of its seal from the request's timeout. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |

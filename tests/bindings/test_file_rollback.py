@@ -181,7 +181,25 @@ def test_file_that_the_job_has_changed_through_a_new_link_is_named(cluster, jobs
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/input", f"{jobs.directory}/output"]
 
 
-@pytest.mark.parametrize("command", ["exec 3>>data; echo 2 > /dev/fd/3", "(echo 2 > /dev/stderr) 2>>data"])
+@pytest.mark.xfail(reason="one removed file that cannot be restored keeps all overwritten files", strict=True)
+def test_file_that_a_user_has_created_again_does_not_keep_an_unrelated_file(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    for name in ("command", "data"):
+        (jobs.directory / name).write_text("1\n")
+    run_after_checkpoint(cluster, jobs, "assert os.system('rm command; echo 2 > data') == 0")
+    (jobs.directory / "command").write_text("another command\n")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "command")]
+
+
+@pytest.mark.parametrize("command", [
+    "exec 3>>data; echo 2 > /dev/fd/3",
+    "(echo 2 > /dev/stderr) 2>>data",
+    pytest.param(
+        "ln -s /dev/stderr link; (echo 2 > link) 2>>data",
+        marks=pytest.mark.xfail(reason="L480: a link to the name of a descriptor is not resolved", strict=True),
+    ),
+])
 def test_truncation_through_the_name_of_a_descriptor_is_undone(cluster, jobs, command):
     cluster.create(1, checkpoint_interval="off")
     (jobs.directory / "data").write_text("first\n")
