@@ -419,3 +419,60 @@ The last series:
 | The power-on after it, s | 3.5, 3.4, 3.7 | 4.3, 4.3, 4.3 |
 | `ocean`, steps/s | 103.2, 93.6, 100.0 | 101.2, 94.0, 95.7 |
 | Processor time of both benchmarks, s | 487, 493, 488 | 548, 564, 574 |
+
+## Figures that those of bdbc94e and 482395f replaced
+
+These are from release 66acf68, except those of paging, which were measured on a busy machine after its redesign.
+
+### Freeze of 1.2 GB on 4 of 256 nodes
+
+The freeze took 12.46 s (12.37 to 12.47), at worst 1.04 times the roofline. `floe up` then took 4.6 s (4.2 to 7.0), and reading every byte 12.00 s (11.97 to 12.08).
+
+### Processor cost
+
+`freeze_cpu.py --dirty 8192`: incompressible pages on one of 12 nodes, with no rate limits. The CPU time includes the copies of
+tmpfs. [The journal](../journal/data-path.md) has the profiles.
+
+| | Measured | Target | f58a96d |
+|---|---|---|---|
+| Freeze, GB/s | 2.24 (2.22 to 2.59) | **3: missed** | 1.55 (1.49 to 1.57) |
+| Freeze, CPU seconds a GB on all nodes | 9.0 (8.8 to 9.7) | **3.5: missed** | 11.1 (10.9 to 11.4) |
+| Reading back, GB/s | 1.55 (1.51 to 1.63) | **3: missed** | 1.16 (1.10 to 1.17) |
+| Reading back, CPU seconds a GB | 5.3 (5.3 to 5.4) | | 4.0 (4.0 to 4.2) |
+
+### A job that rewrites its whole state
+
+A checkpoint cost 2.7% (1.1 to 3.3) of an interval of 30 s, and 12% (5 to 15) of its duration, on a contended machine.
+In one run on a quiet host, the checkpoints cost 2.5% and 0%.
+
+### Model speed beside MPI
+
+`speed.py --scale 0.5 --cases CASE`: no checkpoints, alternating with Open MPI over TCP, with the same kernels and equal results.
+Either program's speed varies by 20% or more between runs, so each ratio of medians is uncertain by about 0.1.
+
+| Case | Floe, steps/s | MPI, steps/s | Ratio | Target | f58a96d: steps/s; ratio |
+|---|---|---|---|---|---|
+| `ocean`: ETOPO5, 16 nodes | 98 (95 to 99) | 115 (106 to 122) | 0.85 | **0.95: missed** | 95 (91 to 96); 0.75 |
+| `jacobi`: 4096 x 4096, 8 nodes | 217 (212 to 217) | 226 (205 to 241) | 0.96 | 0.95 | 216 (194 to 260); 0.88 |
+| `jacobi-confined`: the same on 8 cores | 163 (159 to 236) | 210 (203 to 250) | 0.78 | **0.9: missed** | |
+| `jacobi-unaligned`: 4001 x 4001 | 189 (169 to 219) | 227 (222 to 275) | 0.83 | 0.8 | |
+| `jacobi-small`: 1024 x 1024 | 2,221 (2,038 to 2,413) | 6,228 (5,655 to 8,038) | 0.36 | **0.5: missed** | 2,143 (1,776 to 2,282); 0.34 |
+| `jacobi-one-node`: 24 tasks, beside shared-memory MPI | 17,140 (15,990 to 17,740) | 15,000 (14,900 to 15,410) | 1.14 | 0.9 | |
+| `cg`: 2048 x 2048, 8 nodes; six runs | 156 (105 to 233) | 207 (159 to 234) | 0.75 | 0.7 | 194 (93 to 249); 0.88 |
+| `tiles`: a 2-D decomposition, 16 nodes | 239 (201 to 252) | 298 (243 to 374) | 0.80 | | |
+| `exchanges`: three a step, 8 nodes | 277 (246 to 320) | 436 (396 to 463) | 0.64 | | |
+
+- `allreduce` of one value on 4 nodes takes 76 us (72 to 95), and MPI's 30 us (28 to 35). **The target of 60 us is missed.**
+- Each release is compared with its own MPI program. The ocean's ran at 127 steps/s (114 to 129) in f58a96d, so the rise
+  in that ratio is a slower peer: against 127, it is 0.77.
+- The median of `cg` is 19% below that of f58a96d, within the variation. Three of its runs were on a contended host.
+
+### Paging
+
+`paging.py`: 4 threads and 2 GiB on a busy machine, four runs. [The journal](../journal/paging.md) has the profiles.
+
+| | Measured | Target |
+|---|---|---|
+| First touch over that of anonymous memory, sequential; random | 0.26 to 0.35; 0.14 to 0.33 | **0.6: missed** |
+| Writers' stall at a stop point, ms/GiB | 16 to 71 | **15: missed** |
+| Time that a continuous writer loses to a checkpoint, over its duration | 0.30 to 0.81 | **0.2: missed** |
