@@ -3,7 +3,7 @@
 The plain build compiled the tests too, one file at a time. Without them it still took 22.4 minutes of CPU.
 All figures are from a machine with 32 hardware threads at a load average of 20 to 90, which inflates CPU time.
 
-| Change | `src/leader/reclaimer.cc` | The product |
+| Change | `src/leader/disks/reclaimer.cc` | The product |
 |---|---|---|
 | None (`-O3`) | 19.6 s, of which 9.8 s is the front end | 22.4 min |
 | `-O2` | 19.3 s | |

@@ -39,7 +39,7 @@ jobs from the base cut, and is finished by the next leader.
 Each repeated attempt takes a new `rollback_version`, so the jobs that a failed attempt adopted are void. The record of step 1 already names the cut that a
 power-on restores.
 
-**A partial freeze** is a cut of fewer groups (`leader/partial_freeze.h`). A silent node that is no home can be left out. A silent home cannot, since it has
+**A partial freeze** is a cut of fewer groups (`leader/cuts/partial_freeze.h`). A silent node that is no home can be left out. A silent home cannot, since it has
 directory shards of every group. An alarm therefore drops it after half of the deadline, and gives up its groups: otherwise the power cut would lose all groups.
 A plain freeze never discards a plain client's write.
 

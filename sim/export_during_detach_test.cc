@@ -1,4 +1,4 @@
-#include "client/export_resumption.h"
+#include "client/space/export_resumption.h"
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {

@@ -1,5 +1,5 @@
 // A home keeps a limited number of finished jobs, and the status lists no others.
-#include "jobs/job_home.h"
+#include "jobs/home/job_home.h"
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {

@@ -1,6 +1,6 @@
 #include "sim/ownership_checker.h"
 
-#include "coherence/extents.h"
+#include "coherence/pages/extents.h"
 
 namespace floe::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "cli/protection.h"
+#include "cli/status/protection.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
 #include "sim/alarm_faults.h"

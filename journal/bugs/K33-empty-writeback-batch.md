@@ -8,5 +8,5 @@ State: fixed
 
 **Fix.** A timer ends it between callbacks (840b073).
 
-**Test.** `BatchIsNeverEmptyWhileTimePassesInACallback` in src/coherence/writeback_clock_test.cc. The simulator had missed the bug because its
+**Test.** `BatchIsNeverEmptyWhileTimePassesInACallback` in src/coherence/writeback/writeback_clock_test.cc. The simulator had missed the bug because its
 clock stands still in a callback.

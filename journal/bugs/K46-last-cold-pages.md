@@ -10,4 +10,4 @@ State: fixed
 
 **Cost.** One narrow stripe.
 
-**Test.** `LastFewPagesAreWrittenBack` in `src/coherence/writeback_test.cc`.
+**Test.** `LastFewPagesAreWrittenBack` in `src/coherence/writeback/writeback_test.cc`.

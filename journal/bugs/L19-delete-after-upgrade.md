@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** An empty list of jobs was read as no user.
 - **Fix:** A restore makes an unfinished job that no region names a user of every region, if its cut is of format 1 or 2, or if it has done a step.
 - **Cost:** Until such a job ends, deleting any restored region needs `--force`.
-- **Test:** src/leader/unrecorded_jobs_test.cc.
+- **Test:** src/leader/registry/unrecorded_jobs_test.cc.

@@ -15,4 +15,4 @@ parent of the newest cut is retained. `floe run` and `floe wait` first wait for 
 **Cost and limits.** The report of a failure can wait for a flush. A cut of an earlier release counts as descending from
 the one before it.
 
-**Test.** tests/test_restart_cuts.py, and `RestartCutIsInTheRestoredHistory` in src/leader/retention_test.cc.
+**Test.** tests/test_restart_cuts.py, and `RestartCutIsInTheRestoredHistory` in src/leader/cuts/retention_test.cc.

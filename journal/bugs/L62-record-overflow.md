@@ -14,4 +14,4 @@ and is otherwise refused without a change of leader.
 **Cost and limits.** The lists of a large record omit finished jobs, which the drop of their home then forgets. The
 entries of unfinished jobs are never omitted, so about 25,000 of them at once would still fill the record.
 
-**Test.** src/leader/retention_test.cc. `PinIsRefusedBeforeTheRecordIsFull` there shows that pinned cuts cannot overflow it either.
+**Test.** src/leader/cuts/retention_test.cc. `PinIsRefusedBeforeTheRecordIsFull` there shows that pinned cuts cannot overflow it either.

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
-floe_add_library(floe_cli floe_mpi floe_linux floe_node CLI11::CLI11 nlohmann_json::nlohmann_json
+floe_add_library(floe_cli RECURSIVE floe_mpi floe_linux floe_node CLI11::CLI11 nlohmann_json::nlohmann_json
                  tomlplusplus::tomlplusplus)
 target_compile_definitions(floe_cli PRIVATE FLOE_VERSION="${PROJECT_VERSION}")
 

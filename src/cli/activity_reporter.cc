@@ -2,8 +2,8 @@
 
 #include "base/units.h"
 #include "cli/progress.h"
-#include "cli/protection.h"
-#include "cli/status_command.h"
+#include "cli/status/protection.h"
+#include "cli/status/status_command.h"
 
 namespace floe::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/activity_reporter.h"
-#include "cli/cluster_directory.h"
+#include "cli/cluster/cluster_directory.h"
 #include "cli/progress.h"
 #include "cli/report.h"
 #include "cli/waiting.h"

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "cli/cluster_directory.h"
+#include "cli/cluster/cluster_directory.h"
 #include "cli/report.h"
 
 namespace floe::cli {

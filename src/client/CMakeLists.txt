@@ -1,4 +1,4 @@
-floe_add_library(floe_client floe_ipc floe_sync floe_tls Threads::Threads)
+floe_add_library(floe_client RECURSIVE floe_ipc floe_sync floe_tls Threads::Threads)
 
 # libfloe.so: all of floe_client, with only the C API visible.
 add_library(floe SHARED library_main.cc ${PROJECT_SOURCE_DIR}/include/floe/floe.h)

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/node_connection.h"
-#include "client/transfer_window.h"
+#include "client/space/transfer_window.h"
 #include "floe/floe.h"
 
 namespace floe {

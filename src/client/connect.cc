@@ -9,9 +9,9 @@
 #include "base/groups.h"
 #include "client/cancellation_blocker.h"
 #include "client/client.h"
+#include "client/interception/system_calls.h"
 #include "client/retry.h"
-#include "client/space_mapping.h"
-#include "client/system_calls.h"
+#include "client/space/space_mapping.h"
 #include "wire/client.fbs.h"
 #include "wire/task_protocol.h"
 

@@ -1,9 +1,9 @@
 // The initialization of libfloe.so. Programs that link floe_client statically, such as `floe`, do not have it.
 #include <cstdlib>
 
-#include "client/inline_call_trap.h"
-#include "client/system_calls.h"
-#include "client/termination_filter.h"
+#include "client/interception/inline_call_trap.h"
+#include "client/interception/system_calls.h"
+#include "client/tasks/termination_filter.h"
 #include "wire/task_protocol.h"
 
 namespace floe {

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "client/machine_code.h"
+#include "client/interception/machine_code.h"
 
 namespace floe {
 

@@ -1,1 +1,1 @@
-floe_add_library(floe_coherence floe_store floe_sync)
+floe_add_library(floe_coherence RECURSIVE floe_store floe_sync)

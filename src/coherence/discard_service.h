@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "coherence/page_access.h"
+#include "coherence/pages/page_access.h"
 #include "wire/client.fbs.h"
 
 namespace floe {

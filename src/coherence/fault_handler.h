@@ -6,13 +6,13 @@
 #include <utility>
 #include <vector>
 
-#include "coherence/barrier_predictor.h"
-#include "coherence/chunk_filler.h"
-#include "coherence/page_access.h"
-#include "coherence/run_predictor.h"
-#include "coherence/stride_predictor.h"
-#include "coherence/sweep_predictor.h"
-#include "coherence/working_sets.h"
+#include "coherence/pages/page_access.h"
+#include "coherence/prediction/barrier_predictor.h"
+#include "coherence/prediction/chunk_filler.h"
+#include "coherence/prediction/run_predictor.h"
+#include "coherence/prediction/stride_predictor.h"
+#include "coherence/prediction/sweep_predictor.h"
+#include "coherence/traffic/working_sets.h"
 
 namespace floe {
 

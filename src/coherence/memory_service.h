@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "coherence/page_access.h"
+#include "coherence/pages/page_access.h"
 #include "wire/client.fbs.h"
 
 namespace floe {

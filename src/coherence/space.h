@@ -1,14 +1,14 @@
 #pragma once
 
-#include "coherence/copy_releaser.h"
 #include "coherence/discard_service.h"
 #include "coherence/fault_handler.h"
 #include "coherence/memory_service.h"
-#include "coherence/ownership_mover.h"
-#include "coherence/page_relocator.h"
-#include "coherence/page_streamer.h"
-#include "coherence/reassignment.h"
-#include "coherence/traffic_service.h"
+#include "coherence/protocol/copy_releaser.h"
+#include "coherence/protocol/reassignment.h"
+#include "coherence/traffic/ownership_mover.h"
+#include "coherence/traffic/page_streamer.h"
+#include "coherence/traffic/traffic_service.h"
+#include "coherence/writeback/page_relocator.h"
 
 namespace floe {
 

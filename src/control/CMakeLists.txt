@@ -1,1 +1,1 @@
-floe_add_library(floe_control floe_coherence floe_jobs)
+floe_add_library(floe_control RECURSIVE floe_coherence floe_jobs)

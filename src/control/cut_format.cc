@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/probe.h"
-#include "coherence/extents.h"
+#include "coherence/pages/extents.h"
 #include "control/manifest_packing.h"
 #include "control/record_validation.h"
 #include "wire/codec.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "coherence/home_map.h"
+#include "coherence/protocol/home_map.h"
 
 namespace floe {
 namespace {

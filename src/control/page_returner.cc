@@ -5,7 +5,7 @@
 
 #include "base/async_background.h"
 #include "base/probe.h"
-#include "coherence/extents.h"
+#include "coherence/pages/extents.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
 

@@ -7,7 +7,7 @@
 #include "control/job_state_changes.h"
 #include "control/node_survey.h"
 #include "control/timing.h"
-#include "jobs/output_log.h"
+#include "jobs/record/output_log.h"
 #include "store/placement.h"
 #include "store/stripe_id.h"
 

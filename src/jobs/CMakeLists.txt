@@ -1,1 +1,1 @@
-floe_add_library(floe_jobs floe_store floe_sync)
+floe_add_library(floe_jobs RECURSIVE floe_store floe_sync)

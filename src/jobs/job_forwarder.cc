@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "jobs/job_home.h"
-#include "jobs/job_record.h"
+#include "jobs/home/job_home.h"
+#include "jobs/record/job_record.h"
 #include "jobs/retry.h"
 
 namespace floe {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "jobs/job_record.h"
+#include "jobs/record/job_record.h"
 #include "jobs/test_cluster.h"
 
 namespace floe {

@@ -1,9 +1,9 @@
 #include "jobs/job_service.h"
 
+#include "jobs/home/job_home.h"
+#include "jobs/host/task_host.h"
 #include "jobs/job_forwarder.h"
-#include "jobs/job_home.h"
-#include "jobs/placement_agent.h"
-#include "jobs/task_host.h"
+#include "jobs/placement/placement_agent.h"
 
 namespace floe {
 

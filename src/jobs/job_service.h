@@ -8,7 +8,7 @@
 
 #include "env/task_launcher.h"
 #include "jobs/job_cluster.h"
-#include "jobs/step_timer.h"
+#include "jobs/steps/step_timer.h"
 #include "wire/router.h"
 
 namespace floe {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/probe.h"
-#include "jobs/job_record.h"
-#include "jobs/output_log.h"
+#include "jobs/record/job_record.h"
+#include "jobs/record/output_log.h"
 #include "jobs/test_cluster.h"
 
 namespace floe {

@@ -5,8 +5,8 @@
 
 #include <deque>
 
-#include "jobs/job_record.h"
 #include "jobs/job_service.h"
+#include "jobs/record/job_record.h"
 #include "jobs/test_job_cluster.h"
 #include "sim/env/simulated_task.h"
 #include "sim/env/simulated_world.h"

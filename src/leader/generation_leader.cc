@@ -1,14 +1,14 @@
 #include "leader/generation_leader.h"
 
 #include "control/timing.h"
-#include "leader/cut_readability.h"
-#include "leader/disk_health.h"
-#include "leader/drop_policy.h"
-#include "leader/export_leases.h"
-#include "leader/holder_disks.h"
-#include "leader/power_supervisor.h"
-#include "leader/retention.h"
-#include "leader/save_admission.h"
+#include "leader/capacity/save_admission.h"
+#include "leader/cuts/cut_readability.h"
+#include "leader/cuts/export_leases.h"
+#include "leader/cuts/retention.h"
+#include "leader/disks/disk_health.h"
+#include "leader/disks/holder_disks.h"
+#include "leader/membership/drop_policy.h"
+#include "leader/power/power_supervisor.h"
 #include "leader/status.h"
 
 namespace floe {

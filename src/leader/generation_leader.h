@@ -1,15 +1,15 @@
 #pragma once
 
-#include "leader/controller_selector.h"
-#include "leader/credit_granter.h"
-#include "leader/disk_excluder.h"
-#include "leader/failure_policy.h"
-#include "leader/group_restore.h"
-#include "leader/job_registry.h"
-#include "leader/link_probe_scheduler.h"
-#include "leader/membership.h"
-#include "leader/region_registry.h"
-#include "leader/shutdown_coordinator.h"
+#include "leader/capacity/credit_granter.h"
+#include "leader/capacity/link_probe_scheduler.h"
+#include "leader/disks/disk_excluder.h"
+#include "leader/membership/controller_selector.h"
+#include "leader/membership/failure_policy.h"
+#include "leader/membership/membership.h"
+#include "leader/power/shutdown_coordinator.h"
+#include "leader/registry/job_registry.h"
+#include "leader/registry/region_registry.h"
+#include "leader/restore/group_restore.h"
 
 namespace floe {
 

@@ -1,7 +1,7 @@
 #include "leader/job_waits.h"
 
 #include "control/job_locations.h"
-#include "leader/drop_policy.h"
+#include "leader/membership/drop_policy.h"
 
 namespace floe {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "leader/generation_leader.h"
-#include "leader/power_supervisor.h"
-#include "leader/restore.h"
+#include "leader/power/power_supervisor.h"
+#include "leader/restore/restore.h"
 
 namespace floe {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "leader/broadcaster.h"
-#include "leader/halt_gate.h"
+#include "leader/power/halt_gate.h"
 #include "leader/request_gate.h"
 
 namespace floe {

@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "env/metadata_store.h"
-#include "leader/retention.h"
+#include "leader/cuts/retention.h"
 
 namespace floe {
 

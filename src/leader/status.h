@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leader/capacity.h"
+#include "leader/capacity/capacity.h"
 #include "wire/admin.fbs.h"
 
 namespace floe {

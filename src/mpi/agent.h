@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "jobs/boundary_estimator.h"
+#include "jobs/steps/boundary_estimator.h"
 #include "mpi/launch.h"
 #include "mpi/rank_process.h"
 #include "mpi/save_store.h"

@@ -3,8 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <sys/prctl.h>
 
-#include "client/task_runner.h"
-#include "client/termination_filter.h"
+#include "client/tasks/task_runner.h"
+#include "client/tasks/termination_filter.h"
 #include "mpi/agent.h"
 #include "wire/task_protocol.h"
 

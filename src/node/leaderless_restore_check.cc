@@ -4,7 +4,7 @@
 #include "control/lineage.h"
 #include "control/record_validation.h"
 #include "control/timing.h"
-#include "leader/restore_check.h"
+#include "leader/restore/restore_check.h"
 
 namespace floe {
 namespace {

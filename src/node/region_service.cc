@@ -4,8 +4,8 @@
 #include "control/cut_format.h"
 #include "control/extent_lists.h"
 #include "control/timing.h"
-#include "leader/array_layout.h"
-#include "leader/region_registry.h"
+#include "leader/registry/array_layout.h"
+#include "leader/registry/region_registry.h"
 #include "wire/transfer_limit.h"
 
 namespace floe {

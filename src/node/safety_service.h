@@ -11,7 +11,7 @@ namespace floe {
 /// others. A heartbeat says when that is done. If the leader has halted first, its silence says that nothing is left.
 ///
 /// A halt permit is an answer of "safe" that stays true. It lasts until it is cancelled or this process ends, and
-/// meanwhile no leader thaws or restores with this node: see leader/halt_gate.h.
+/// meanwhile no leader thaws or restores with this node: see leader/power/halt_gate.h.
 class SafetyService : public AsyncScope {
  public:
   /// `on_permit_change` is called, synchronously, when `has_halt_permit` changes.

@@ -1,6 +1,6 @@
 #include "node/write_watcher.h"
 
-#include "leader/region_registry.h"
+#include "leader/registry/region_registry.h"
 
 namespace floe {
 namespace {

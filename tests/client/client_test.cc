@@ -12,7 +12,7 @@
 #include <latch>
 #include <numeric>
 
-#include "client/space_mapping.h"
+#include "client/space/space_mapping.h"
 #include "client/threads.h"
 #include "fake_node.h"
 #include "floe/floe.h"

@@ -1,0 +1,103 @@
+#include "cli/node/metrics_server.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "base/pages.h"
+#include "cli/node/http_server.h"
+#include "cli/status/protection.h"
+#include "cli/status/status_command.h"
+#include "client/node_connection.h"
+
+namespace floe::cli {
+namespace {
+
+constexpr Duration kReplyTimeout = 5s;
+
+std::string format_label(std::string_view name, const std::string& value) {
+  return fmt::format("{}=\"{}\"", name, absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+std::string format_heading(std::string_view name, std::string_view help) {
+  return fmt::format("# HELP floe_{0} {1}\n# TYPE floe_{0} {2}\n", name, help,
+                     name.ends_with("_total") ? "counter" : "gauge");
+}
+
+std::string format_metric(std::string_view name, std::string_view help, auto value) {
+  return format_heading(name, help) + fmt::format("floe_{} {}\n", name, +value);
+}
+
+std::string format_labels(const wire::NodeStatusT& node) { return format_label("node", fmt::to_string(node.id)); }
+std::string format_labels(const wire::UpsReportT& ups) { return format_label("ups", ups.url); }
+std::string format_labels(const wire::JobSummaryT& job) { return format_label("name", job.name); }
+
+/// Formats one sample for each of `tables`. `get_value` is a function of a table, or a pointer to its member.
+std::string format_family(std::string_view name, std::string_view help, const auto& tables, auto get_value) {
+  std::string text = format_heading(name, help);
+  for (const auto& table : tables) {
+    text += fmt::format("floe_{}{{{}}} {}\n", name, format_labels(*table), +std::invoke(get_value, *table));
+  }
+  return text;
+}
+
+std::string format_cluster_metrics(const wire::StatusReplyT& status) {
+  const wire::PowerSummaryT& power = get_power_summary(status);
+  std::string text = format_heading("state", "1 for the cluster's current state.");
+  for (const wire::ClusterState state : wire::EnumValuesClusterState()) {
+    text += fmt::format("floe_state{{state=\"{}\"}} {:d}\n", get_name(state), state == status.state);
+  }
+  if (status.cut_health) {
+    text += format_metric("redundancy", "How many more disks the last cut can lose.", status.cut_health->redundancy);
+  }
+  return text + format_metric("protected", "1 if an outage now would lose no write.", describe_risk(status).empty()) +
+         format_metric("generation", "Increases at every restore.", status.generation) +
+         format_metric("last_cut", "The cut that a power-on would restore, or 0.", status.last_cut) +
+         format_metric("unsaved_seconds", "The work that a crash would lose.", power.unsaved_seconds) +
+         format_metric("dirty_bytes", "Bytes with no durable copy.", status.dirty_bytes) +
+         format_metric("predicted_freeze_seconds", "The upper bound of the time of a freeze now.",
+                       status.predicted_freeze_seconds) +
+         format_metric("expected_freeze_seconds", "The likely time of a freeze now.", status.expected_freeze_seconds) +
+         format_metric("deadline_seconds", "The time that the power would last.", status.deadline_seconds) +
+         format_metric("write_stall_seconds_total", "Time that writers stalled.", status.write_stall_seconds) +
+         format_family("ups_on_battery", "1 during an outage.", power.ups, &wire::UpsReportT::is_on_battery) +
+         format_family("ups_silent", "1 if the server gives no data.", power.ups, &wire::UpsReportT::is_silent) +
+         format_family("job_step", "The job's step index.", status.jobs, &wire::JobSummaryT::step_index) +
+         format_family("job_failed", "1 if the job is interrupted, or failed and not cancelled.", status.jobs,
+                       [](const auto& job) {
+                         return (job.state == wire::JobState::kFailed && !is_cancelled(job)) ||
+                                job.state == wire::JobState::kInterrupted;
+                       });
+}
+
+std::string format_node_metrics(const wire::StatusReplyT& status) {
+  using Node = wire::NodeStatusT;
+  return format_family("node_unreachable", "1 if the node does not answer.", status.nodes,
+                       [](const Node& node) { return node.state == wire::NodeState::kUnreachable; }) +
+         format_family("node_dirty_bytes", "Bytes with no durable copy.", status.nodes, &Node::dirty_bytes) +
+         format_family("node_dirty_limit_bytes", "The dirty limit.", status.nodes, &Node::dirty_limit_bytes) +
+         format_family("node_resident_bytes", "Bytes of page frames.", status.nodes, &Node::resident_bytes) +
+         format_family("node_disk_used_bytes", "Bytes of the store's files.", status.nodes, &Node::disk_used_bytes) +
+         format_family("node_tasks", "The tasks on the node.", status.nodes, &Node::task_count);
+}
+
+Result<std::string> collect_metrics(const Path& socket) {
+  const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(socket);
+  FLOE_RETURN_IF_ERROR(connection);
+  const auto safety = (*connection)->call<wire::SafetyReplyT>(wire::SafetyRequestT{}, kReplyTimeout);
+  FLOE_RETURN_IF_ERROR(safety);
+  std::string text = format_metric("leader", "1 if this node leads.", safety->is_leader) +
+                     format_metric("safe_to_power_off", "1 if `floe wait-safe` would succeed.", safety->is_safe);
+  if (!safety->is_leader) {
+    return text;
+  }
+  const auto status = (*connection)->call<wire::StatusReplyT>(wire::StatusRequestT{}, kReplyTimeout);
+  FLOE_RETURN_IF_ERROR(status);
+  return text + format_cluster_metrics(*status) + format_node_metrics(*status);
+}
+
+}  // namespace
+
+Result<> start_metrics_server(const std::string& address, const Path& socket) {
+  return start_http_server(address, [socket] { return collect_metrics(socket); });
+}
+
+}  // namespace floe::cli

@@ -1,0 +1,175 @@
+// libstdc++ keeps no list of its streams. But each opens a C stream whose buffer it never uses, so the process's memory
+// is searched only if such a stream is still open.
+#include "client/files/cpp_streams.h"
+
+#include <dlfcn.h>
+#include <stdio_ext.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <fstream>
+#include <optional>
+#include <set>
+#include <span>
+#include <sstream>
+#include <string>
+#include <vector>
+
+#include "client/files/file_buffers.h"
+#include "client/files/program_threads.h"
+#include "client/interception/file_kinds.h"
+#include "client/interception/import_table.h"
+#include "client/interception/readable_memory.h"
+
+namespace floe {
+namespace {
+
+/// That of an arena of malloc. Any larger mapping but the heap and the stack holds arrays.
+constexpr uintptr_t kMaxMappingSize = 64 << 20;
+constexpr size_t kChunkSize = 1 << 20;
+
+using AddressRange = std::pair<uintptr_t, uintptr_t>;
+
+std::vector<AddressRange> list_object_ranges() {
+  std::vector<AddressRange> ranges;
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    AddressRange range;
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> range.first >> separator >> range.second >> permissions;
+    if (permissions == "rw-p" &&
+        (range.second - range.first <= kMaxMappingSize || line.ends_with("[heap]") || line.ends_with("[stack]"))) {
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
+
+/// Returns 0 if the address is not readable.
+uintptr_t load_word(uintptr_t address) {
+  uintptr_t word = 0;
+  return copy_if_readable(address, std::span(&word, 1)) ? word : 0;
+}
+
+template <typename Character>
+class FileBufferLayout : std::basic_filebuf<Character> {
+ public:
+  /// Returns the object whose C stream is stored at `stream_address`, or null.
+  static std::basic_filebuf<Character>* find_owner(uintptr_t stream_address) {
+    const std::basic_filebuf<Character> model;
+    const uintptr_t address = get_object_address(stream_address);
+    return load_word(address) == load_word(reinterpret_cast<uintptr_t>(&model))
+               ? reinterpret_cast<std::basic_filebuf<Character>*>(address)
+               : nullptr;
+  }
+
+  static uintptr_t get_object_address(uintptr_t stream_address) {
+    const std::basic_filebuf<Character> model;
+    return stream_address -
+           (reinterpret_cast<uintptr_t>(&(model.*&FileBufferLayout::_M_file)) - reinterpret_cast<uintptr_t>(&model));
+  }
+};
+
+/// Whether `stream_address` seems to be in a file buffer of a derived class, or of a libstdc++ that is linked
+/// statically. The pointer is followed by whether the buffer has opened the stream, and by its mode.
+bool has_unknown_owner(uintptr_t stream_address) {
+  const uintptr_t virtual_table = load_word(FileBufferLayout<char>::get_object_address(stream_address));
+  const auto mode = static_cast<uint32_t>(load_word(stream_address + 2 * sizeof(uintptr_t)));
+  Dl_info object{};
+  return static_cast<uint8_t>(load_word(stream_address + sizeof(uintptr_t))) == 1 && mode <= UINT8_MAX &&
+         (mode & (std::ios::out | std::ios::app)) != 0 &&
+         ::dladdr(reinterpret_cast<void*>(virtual_table), &object) != 0;
+}
+
+bool has_known_owner(uintptr_t stream_address) {
+  return FileBufferLayout<char>::find_owner(stream_address) != nullptr ||
+         FileBufferLayout<wchar_t>::find_owner(stream_address) != nullptr;
+}
+
+bool flush_owner(uintptr_t stream_address) {
+  auto* const buffer = FileBufferLayout<char>::find_owner(stream_address);
+  auto* const wide_buffer = FileBufferLayout<wchar_t>::find_owner(stream_address);
+  try {
+    return buffer != nullptr ? buffer->pubsync() == 0 : wide_buffer != nullptr && wide_buffer->pubsync() == 0;
+  } catch (const std::ios_base::failure&) {
+    return false;  // Its locale cannot encode a character.
+  }
+}
+
+std::set<FILE*> list_unused_c_streams() {
+  std::set<FILE*> streams;
+  visit_c_streams([&](FILE* stream) {
+    if (stream != stdout && stream != stderr && ::__fwritable(stream) != 0 && ::__fbufsize(stream) == 0 &&
+        classify_output(::fileno_unlocked(stream)) != OutputKind::kOther) {
+      streams.insert(stream);
+    }
+  });
+  return streams;
+}
+
+/// Calls `visit` with each of `streams` that is stored in the process's memory, and with the address of that pointer.
+void search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*, uintptr_t)> visit) {
+  // The search omits shared mappings, so it does not find its own copies.
+  void* const chunk = streams.empty()
+                          ? MAP_FAILED
+                          : ::mmap(nullptr, kChunkSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (chunk == MAP_FAILED) {
+    return;
+  }
+  for (const auto& [start, end] : list_object_ranges()) {
+    for (uintptr_t address = start; address < end; address += kChunkSize) {
+      const std::span words(static_cast<FILE**>(chunk), std::min(kChunkSize, end - address) / sizeof(uintptr_t));
+      const bool is_read = copy_if_readable(address, words);
+      for (size_t index = 0; is_read && index < words.size(); ++index) {
+        if (words[index] >= *streams.begin() && words[index] <= *streams.rbegin() && streams.contains(words[index])) {
+          visit(words[index], address + index * sizeof(uintptr_t));
+        }
+      }
+    }
+  }
+  ::munmap(chunk, kChunkSize);
+}
+
+}  // namespace
+
+// The search omits large mappings. So a stream with no owner counts as unused only in a program without C++ streams.
+std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams) {
+  std::erase_if(address_by_stream_, [&](const auto& entry) {
+    return !streams.contains(entry.first) ||
+           (entry.second != 0 && load_word(entry.second) != reinterpret_cast<uintptr_t>(entry.first));
+  });
+  std::set<FILE*> new_streams;
+  for (FILE* stream : streams) {
+    if (address_by_stream_.try_emplace(stream, 0).second) {
+      new_streams.insert(stream);
+    }
+  }
+  search_memory(new_streams, [&](FILE* stream, uintptr_t address) {
+    if (uintptr_t& known = address_by_stream_[stream];
+        has_known_owner(address) || (known == 0 && has_unknown_owner(address))) {
+      known = address;
+    }
+  });
+  std::set<int> descriptors;
+  std::optional<bool> has_other_threads;
+  for (const auto& [stream, address] : address_by_stream_) {
+    if (address != 0 && !has_other_threads) {
+      has_other_threads = has_other_program_threads();
+    }
+    if (address == 0 ? !is_symbol_imported("filebuf", "/libstdc++") && !is_symbol_imported("fstream", "/libstdc++")
+                     : !*has_other_threads && flush_owner(address)) {
+      descriptors.insert(::fileno_unlocked(stream));
+    }
+  }
+  return descriptors;
+}
+
+bool has_cpp_file_stream() { return !list_unused_c_streams().empty(); }
+
+void flush_unclosed_streams() {
+  search_memory(list_unused_c_streams(), [](FILE* /*stream*/, uintptr_t address) { flush_owner(address); });
+}
+
+}  // namespace floe

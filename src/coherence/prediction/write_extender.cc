@@ -1,0 +1,83 @@
+#include "coherence/prediction/write_extender.h"
+
+#include "base/probe.h"
+
+namespace floe {
+namespace {
+
+/// A shorter stream, such as a halo, gets only the windows of its RunPredictor.
+constexpr uint64_t kMinStreamPageCount = 256;
+/// Mapping so many pages takes the event loop 0.4 ms, and writing them takes a thread 1 ms or more.
+constexpr uint64_t kMaxExtensionPageCount = 4 * kChunkPageCount;
+constexpr uint64_t kMaxPreparedPageCount = 2 * kMaxExtensionPageCount;
+
+}  // namespace
+
+PageIndex WriteExtender::extend_stream(ClientId client, PageIndex end, uint64_t stream_page_count, Mapper map) {
+  if (stream_page_count < kMinStreamPageCount) {
+    return end;
+  }
+  const PageRun region = access_.get_region(end - 1);
+  // The fault's own run may have passed the end of the earlier stream, and the next array's links must not continue it.
+  const uint64_t recent_count = std::min<uint64_t>(stream_page_count - 1, kChunkPageCount);
+  const auto is_linked = [](PageIndex /*page*/, const PageEntry& entry) { return entry.continues_write; };
+  const bool follows_links = pages_.table.take_while({end - recent_count, recent_count}, is_linked).end() == end;
+  const uint64_t max_page_count = std::min(stream_page_count / (follows_links ? 1 : 8), kMaxExtensionPageCount);
+  const PageIndex max_end = std::min(region.end(), end + max_page_count);
+  const auto is_expected = [&](PageIndex page, const PageEntry& entry) {
+    return (!follows_links || entry.continues_write) && is_ready(page, entry);
+  };
+  while (end < max_end) {
+    const PageRun part{end, std::min(max_end, get_chunk_end(end)) - end};
+    const PageRun run = acquire_ready_pages(client, pages_.table.take_while(part, is_expected));
+    if (run.count > 0) {
+      count_probe<"coherence.write_extended">();
+      map(run);
+    }
+    end = run.end();
+    if (run != part) {
+      break;
+    }
+  }
+
+  const PageIndex prepared_end = std::min(region.end(), end + std::min(stream_page_count / 2, kMaxPreparedPageCount));
+  for (PageIndex page = end; page < prepared_end; page = get_chunk_end(page)) {
+    const PageRun part{page, std::min(region.end(), get_chunk_end(page)) - page};
+    writeback_.prepare_images(part);
+    if (stream_page_count >= kChunkPageCount && !pages_.table.get_state(part.end() - 1).is_resident) {
+      prepare_zero_pages(part);
+    }
+  }
+  return end;
+}
+
+PageRun WriteExtender::acquire_ready_pages(ClientId client, PageRun run) {
+  uint64_t credit_count = 0;
+  for (const PageIndex page : run.get_pages()) {
+    credit_count += pages_.table[page].storage == Storage::kDirty ? 0 : 1;
+  }
+  PageIndex end = run.first;
+  if (run.count > 0 && pages_.dirty.get_available() >= 4 * credit_count &&
+      access_.admits_write(client, run.first, false) && !pages_.mapping.are_frames_busy(run)) {
+    for (uint64_t count = 1; end < run.end() && count > 0; end += count) {
+      count = access_.try_acquire({end, run.end() - end}, Access::kWrite, client).count;
+    }
+  }
+  return {run.first, end - run.first};
+}
+
+std::vector<PageRun> WriteExtender::prepare_zero_pages(PageRun range) {
+  if (pages_.frames.get_available() < range.count + pages_.frames.get_limit() / 4) {
+    return {};
+  }
+  std::vector<PageRun> runs = pages_.table.find_runs(range, [](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.is_owned() && entry.is_idle() && !entry.is_resident && entry.storage == Storage::kZero;
+  });
+  if (!runs.empty()) {
+    count_probe<"coherence.frames_prepared">();
+    cache_.install_zeros_in_background(runs);
+  }
+  return runs;
+}
+
+}  // namespace floe

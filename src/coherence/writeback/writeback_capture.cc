@@ -1,0 +1,183 @@
+// The members of Writeback that concern captures and their images.
+#include <algorithm>
+
+#include "base/background_destruction.h"
+#include "base/probe.h"
+#include "coherence/writeback/writeback.h"
+
+namespace floe {
+
+Writeback::~Writeback() { destroy_capture(); }
+
+void Writeback::destroy_capture() {
+  if (capture_) {
+    destroy_in_background(std::move(capture_->images), capture_->image_count * kPageSize);
+    destroy_in_background(std::move(capture_->result.extents));
+    capture_.reset();
+    pages_.captured_pages = {};
+  }
+}
+
+Future<FlushedPages> Writeback::begin_capture() {
+  abandon_capture();
+  Capture& capture = capture_.emplace(Capture());
+  // Free images would give a throttled writer one burst, and then stall it until all of them are sent.
+  capture.images_take_credit = limits_.images_take_credit || is_overflowing();
+  pages_.reserve_extents(capture.result.extents);
+  return capture.promise.get_future();
+}
+
+void Writeback::capture_pages(PageRun range) {
+  FLOE_CHECK(capture_ && !capture_->is_sealed);
+  Capture& capture = *capture_;
+  pages_.table.for_each_run(range, [&](PageRun run, const PageEntry& entry) {
+    if (!entry.is_owned()) {
+      return;
+    }
+    FLOE_CHECK(!entry.is_writable, "page {}", run.first);
+    if (entry.storage == Storage::kZero || entry.storage == Storage::kClean) {
+      capture.result.stored_page_count += entry.location.stripe() == 0 ? 0 : run.count;
+      return append_extent(capture.result.extents, run, entry.location);
+    }
+    capture.remaining_count += run.count;
+    capture.result.flushed_page_count += run.count;
+    if (entry.storage == Storage::kDirty) {
+      return pages_.captured_pages.insert(run);
+    }
+    count_probe<"coherence.capture_finds_flushing_page">();
+    for (uint64_t slot = entry.location.stripe(); slot < entry.location.stripe() + run.count; ++slot) {
+      auto& [first_slot, batch] = *std::prev(batches_.upper_bound(slot));
+      batch.captured_slots.at(slot - first_slot) = true;
+    }
+  });
+}
+
+void Writeback::seal_capture() {
+  FLOE_CHECK(capture_ && !capture_->is_sealed);
+  capture_->is_sealed = true;
+  uint64_t& flushed_count = capture_->result.flushed_page_count;
+  if (freeze_start_ && freeze_start_->dirty_count > flushed_count) {
+    flushed_count =
+        std::min(freeze_start_->dirty_count, capture_->remaining_count + written_count_ - freeze_start_->written_count);
+  }
+  complete_capture_if_durable();
+  handle_pressure();
+}
+
+// No page loses its only copy here: the page of an image is still dirty, on this node or on its new owner.
+void Writeback::abandon_capture() {
+  if (!capture_) {
+    return;
+  }
+  count_probe<"coherence.capture_abandoned">();
+  for (auto& [first_slot, batch] : batches_) {
+    batch.captured_slots.assign(batch.captured_slots.size(), false);
+  }
+  if (capture_->image_count > 0) {
+    count_probe<"coherence.images_freed">();
+  }
+  pages_.frames.release(capture_->image_count);
+  pages_.dirty.release(capture_->image_count - get_uncharged_image_count());
+  destroy_capture();
+  update_dirty_limit();
+  store_.set_pending_page_count(get_pending_count());
+  batch_completed_.notify_all();
+}
+
+void Writeback::complete_capture_if_durable() {
+  if (capture_ && capture_->is_sealed && capture_->remaining_count == 0) {
+    capture_->promise.set(std::move(capture_->result));
+    capture_.reset();
+  }
+}
+
+uint64_t Writeback::get_uncharged_image_count() const {
+  return capture_ && !capture_->images_take_credit ? capture_->image_count : 0;
+}
+
+void Writeback::prepare_images(PageRun range) {
+  if (!capture_ || capture_->images_take_credit || get_free_space_count() < 2 * range.count ||
+      pages_.frames.get_available() < range.count + pages_.frames.get_limit() / 16) {
+    return;
+  }
+  for (const PageRun run : pages_.captured_pages.find_runs(range)) {
+    capture_->unchanged_pages.insert(run);
+  }
+  if (make_images(range) > 0) {
+    count_probe<"coherence.images_prepared">();
+    update_dirty_limit();
+  }
+}
+
+uint64_t Writeback::preserve_captured_pages(PageRun range) {
+  if (!capture_) {
+    return 0;
+  }
+  capture_->unchanged_pages.clear(range);
+  const uint64_t image_count = make_images(range);
+  if (image_count > 0) {
+    count_probe<"coherence.copy_on_write">();
+  }
+  return capture_->images_take_credit ? image_count : 0;
+}
+
+uint64_t Writeback::make_images(PageRun range) {
+  uint64_t image_count = 0;
+  for (const PageRun run : pages_.captured_pages.find_runs(range)) {
+    image_count += run.count;
+  }
+  std::deque<StripeBuffer>& images = capture_->images;
+  for (uint64_t remaining_count = image_count; remaining_count > 0;) {
+    if (images.empty() || images.back().get_free_count() == 0) {
+      images.emplace_back(Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize));
+    }
+    const uint64_t page_count = std::min(remaining_count, images.back().get_free_count());
+    images.back().append_frames(pages_.mapping, pages_.captured_pages.erase_first(page_count, range.first));
+    remaining_count -= page_count;
+  }
+  capture_->image_count += image_count;
+  pages_.frames.charge(image_count);
+  return image_count;
+}
+
+// Images leave the writers some credit, unless the writers would take it all and starve the checkpoint. One batch may
+// always be in flight, so that a capture completes under any limit.
+bool Writeback::can_send_images() const {
+  if (!capture_ || capture_->images.empty()) {
+    return false;
+  }
+  const uint64_t spared_count = is_overflowing() && has_stalled_recently() ? 0 : credit_count_ / 64;
+  return capture_->images_take_credit || batched_image_count_ == 0 ||
+         pages_.dirty.get_used() + capture_->images.front().get_page_count() + spared_count <= credit_count_;
+}
+
+Writeback::Batch Writeback::take_image_batch() {
+  Batch batch{.buffer = std::move(capture_->images.front())};
+  capture_->images.pop_front();
+  batch.image_count = batch.buffer.get_page_count();
+  capture_->image_count -= batch.image_count;
+  batched_image_count_ += batch.image_count;
+
+  uint64_t run_slot = next_slot_;
+  for (const PageRun run : batch.buffer.get_runs()) {
+    for (const PageRun unchanged_run : capture_->unchanged_pages.find_runs(run)) {
+      next_slot_ = run_slot + (unchanged_run.first - run.first);
+      assign_slots(batch, unchanged_run, true);
+    }
+    run_slot += run.count;
+  }
+  next_slot_ = run_slot;
+  batch.captured_slots.assign(batch.image_count, true);
+
+  uint64_t added_count = batch.image_count - batch.credit_count;
+  if (!capture_->images_take_credit) {
+    update_dirty_limit();
+    PageBudget& dirty = pages_.dirty;
+    added_count = std::min(added_count, dirty.get_limit() - std::min(dirty.get_limit(), dirty.get_used()));
+    dirty.charge(added_count);
+  }
+  batch.credit_count += added_count;
+  return batch;
+}
+
+}  // namespace floe

@@ -1,0 +1,224 @@
+// How a job's home makes each cut hold every record of the tasks' files, and each restore remove the later ones.
+//
+// Before a cut, each process flushes the files that libfloe can flush. The home ends those that have any other file
+// open, which makes any library write its buffers. The cut then stores a FileVersion. The hosts log how to undo each
+// later change, and apply those logs before a restored job starts.
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/probe.h"
+#include "jobs/home/job.h"
+#include "jobs/record/job_record.h"
+#include "jobs/record/observed_files.h"
+#include "jobs/retry.h"
+
+namespace floe {
+namespace {
+
+/// After this time the hosts are asked again.
+constexpr Duration kListingTimeout = 3s;
+/// A checkpoint whose check of the program takes longer ends no process.
+constexpr Duration kProgramCheckTimeout = 10s;
+/// How long a restore waits for the files of a job that is done.
+constexpr Duration kFinalRollbackTimeout = 30s;
+
+std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& record) {
+  const UndoLogLocation location =
+      make_undo_log_location(record.id, record.request->working_directory, record.request->environment);
+  return std::make_unique<wire::JobDirectoriesT>(wire::JobDirectoriesT{
+      .job_id = record.id, .working_directory = location.working_directory, .home_directory = location.home_directory});
+}
+
+}  // namespace
+
+FileVersion Job::get_write_version() const { return get_file_version() + 1; }
+
+void Job::handle_file_event(const wire::TaskEventT& event) {
+  switch (event.kind) {
+    case wire::TaskEventKind::kFileContinuable:
+      if (const uint64_t hash = hash_bytes(event.text); !std::ranges::binary_search(record_.continued_files, hash)) {
+        record_.continued_files.insert(std::ranges::lower_bound(record_.continued_files, hash), hash);
+      }
+      break;
+    case wire::TaskEventKind::kFileUnflushed:
+      add_named_files(unflushed_files_, {event.text});
+      [[fallthrough]];
+    case wire::TaskEventKind::kFileDamaged:
+      spdlog::warn("job {}: {} may lack records", record_.request->name, event.text);
+      add_named_files(record_.damaged_files, {event.text});
+      break;
+    case wire::TaskEventKind::kFileUnlogged:
+      record_.has_unlogged_files = true;
+      break;
+    case wire::TaskEventKind::kCodeLoaded:
+      add_loaded_file(record_, event.text);
+      break;
+    default:
+      record_.has_files = true;
+  }
+}
+
+bool Job::must_close_files() const {
+  return record_.has_files && record_.is_file_version_stale && !hosts_.empty() &&
+         (is_assigning() || is_ending() || file_closing_ == FileClosing::kNotDone ||
+          (file_closing_ == FileClosing::kSkipped && !cluster_.is_holding_for_checkpoint()));
+}
+
+Future<wire::ListOpenFilesReplyT> Job::list_open_files(bool must_flush, Duration timeout) {
+  const wire::ListOpenFilesRequestT request{.job_id = record_.id, .must_flush = must_flush};
+  std::vector<Future<wire::ListOpenFilesReplyT>> calls;
+  for (const NodeId host : get_hosts()) {
+    calls.push_back(with_timeout(
+        clock_, call_until_served<wire::ListOpenFilesReplyT>(*this, messenger_, clock_, host, request), timeout));
+  }
+  const std::vector<wire::ListOpenFilesReplyT> replies = co_await wait_for_all(std::move(calls));
+  wire::ListOpenFilesReplyT files;
+  for (const wire::ListOpenFilesReplyT& reply : replies) {
+    std::ranges::copy(reply.tasks, std::back_inserter(files.tasks));
+    add_named_files(files.paths, reply.paths);
+    add_named_files(files.flushed_paths, reply.flushed_paths);
+    files.is_restart_destructive |= reply.is_restart_destructive;
+    files.may_have_buffers |= reply.may_have_buffers;
+  }
+  co_return std::move(files);
+}
+
+Future<> Job::close_files() {
+  is_listing_files_ = true;
+  const uint64_t round = runtime_.round;
+  const uint64_t assignment_count = assignment_count_;
+  const bool was_starting_tasks = is_starting_tasks_;
+  const Result<wire::ListOpenFilesReplyT> files = co_await list_open_files(true, kListingTimeout).as_result();
+  if (!files) {
+    co_await sleep_for(clock_, kJobRetryDelay);
+  }
+  // A checkpoint must neither change a file nor pause a job whose program has been rebuilt.
+  bool must_skip = false;
+  if (files && !files->tasks.empty() && cluster_.is_holding_for_checkpoint()) {
+    must_skip = files->is_restart_destructive;
+    if (!must_skip) {
+      const Result<> check = co_await check_hosts(get_hosts(), kProgramCheckTimeout).as_result();
+      must_skip = !check;
+    }
+  }
+  is_listing_files_ = false;
+  if (files && round == runtime_.round && assignment_count == assignment_count_ && !is_assigning() && !is_ending() &&
+      was_starting_tasks == is_starting_tasks_ && home_.is_holding_job(*record_.request)) {
+    file_closing_ = must_skip ? FileClosing::kSkipped : FileClosing::kDone;
+    if (!must_skip && !files->tasks.empty()) {
+      count_probe<"jobs.processes_ended_for_files">();
+      assign_hosts(files->tasks).detach();
+    }
+  }
+  home_.changed.notify_all();
+  advance_job();
+  co_return Ok{};
+}
+
+Future<> Job::prepare_file_capture(Duration timeout) {
+  open_files_.clear();
+  may_have_buffers_ = false;
+  if (record_.is_file_version_stale && !record_.must_roll_back_files && is_stopped() &&
+      (file_closing_ != FileClosing::kSkipped || hosts_.empty())) {
+    record_.file_version = make_file_version(messenger_.get_generation(), cluster_.get_epoch());
+    record_.is_file_version_stale = false;
+  }
+  expire_undo_logs();
+  if (record_.has_files && record_.is_file_version_stale && !hosts_.empty() && !can_save_as_unstarted() &&
+      (runtime_.is_stopped || record_.request->is_restartable)) {
+    const Result<wire::ListOpenFilesReplyT> files =
+        co_await list_open_files(false, std::min(timeout, kFileMeasurementTimeout)).as_result();
+    open_files_ = files ? files->paths : std::vector{record_.request->working_directory + "/"};
+    if (files && !runtime_.is_stopped) {  // The repeated step may repeat its records.
+      add_named_files(open_files_, files->flushed_paths);
+    }
+    may_have_buffers_ = !files || files->may_have_buffers;
+  }
+  co_return Ok{};
+}
+
+void Job::capture_file_version(wire::JobRecordT& record) const {
+  if (can_save_as_unstarted()) {
+    record.file_version = 0;
+    record.is_file_version_stale = false;
+  } else if (record.is_file_version_stale && !record.must_roll_back_files && runtime_.is_stopped) {
+    record.file_version = make_file_version(messenger_.get_generation(), cluster_.get_epoch());
+    record.is_file_version_stale = false;
+  }
+  if (can_resume(record.state)) {
+    add_named_files(record.damaged_files, open_files_);
+  }
+  if (may_have_buffers_ && record.state == wire::JobState::kRunning && record.step_index > 0) {
+    count_probe<"jobs.cut_lacks_file_buffers">();
+    record.state = wire::JobState::kPaused;
+    record.reason = fmt::format(
+        "the cut could not close {}, which may lack records of earlier steps: restore an earlier cut, or run "
+        "`floe resume {}` to continue without them",
+        fmt::join(open_files_, ", "), record.request->name);
+  }
+}
+
+std::vector<std::string> Job::list_unflushed_files() const {
+  std::vector<std::string> paths = unflushed_files_;
+  add_named_files(paths, open_files_);
+  return paths;
+}
+
+void Job::expire_undo_logs() {
+  const FileVersion own_version =
+      can_resume(record_.state) || record_.state == wire::JobState::kDone ? record_.file_version : UINT64_MAX;
+  const FileVersion version = std::min(own_version, cluster_.find_oldest_file_version(record_.id));
+  if (record_.has_files && version > std::exchange(expired_file_version_, version)) {
+    wire::ExpireUndoLogsRequestT request;
+    request.directories = make_directories(record_);
+    request.first_version = version;
+    for (const NodeId host : list_file_hosts()) {
+      messenger_.call(host, request, kFileMeasurementTimeout).detach();
+    }
+  }
+}
+
+Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
+  wire::RollBackFilesRequestT request;
+  request.directories = make_directories(record_);
+  request.target_version = record_.file_version;
+  request.own_version = get_file_version();
+  request.is_listing_only = record_.is_file_version_stale;
+  request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);
+  const auto call_host = [&](NodeId host) {
+    return call_until_served<wire::RollBackFilesReplyT>(*this, messenger_, clock_, host, request);
+  };
+  const wire::RollBackFilesReplyT first_reply = co_await call_host(hosts.front());
+  request.omits_shared_files = true;
+  std::vector<Future<wire::RollBackFilesReplyT>> calls;
+  std::transform(hosts.begin() + 1, hosts.end(), std::back_inserter(calls), call_host);
+  std::vector<wire::RollBackFilesReplyT> replies = co_await wait_for_all(std::move(calls));
+  replies.push_back(first_reply);
+  for (const wire::RollBackFilesReplyT& reply : replies) {
+    add_named_files(record_.damaged_files, reply.unrestored_paths);
+  }
+  if (std::exchange(record_.is_file_version_stale, false)) {
+    record_.file_version = request.own_version;
+  }
+  record_.must_roll_back_files = false;
+  co_return Ok{};
+}
+
+// A job that can resume has its files rolled back only at its launch, since their file system may be mounted later.
+Future<> Job::roll_back_final_files() {
+  if (record_.state == wire::JobState::kDone && record_.has_files &&
+      cluster_.is_restoring_abandoned_cut(record_.request->group)) {
+    const Result<> result =
+        co_await with_timeout(clock_, roll_back_files(list_file_hosts()), kFinalRollbackTimeout).as_result();
+    if (!result) {
+      spdlog::warn("job {}: its files may lack records: {}", record_.request->name, result.error().message);
+      add_named_files(record_.damaged_files, {record_.request->working_directory + "/"});
+    }
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe

@@ -1,0 +1,76 @@
+#include "jobs/record/observed_files.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "jobs/record/directory_check.h"
+
+namespace floe {
+namespace {
+
+/// Every cut and replica has a copy. Installed Python packages leave room for the job's own code.
+constexpr size_t kMaxLoadedFileCount = 1024;
+constexpr size_t kMaxCountWithPackages = 512;
+constexpr size_t kMaxMountCount = 64;
+
+std::string get_loaded_path(const std::string& file) { return file.substr(file.find(' ') + 1); }
+
+}  // namespace
+
+void add_loaded_file(wire::JobRecordT& record, const std::string& file) {
+  std::vector<std::string>& files = record.loaded_files;
+  const bool is_package = file.find("/site-packages/") != std::string::npos;
+  if (files.size() < (is_package ? kMaxCountWithPackages : kMaxLoadedFileCount) &&
+      !std::ranges::binary_search(files, file) && std::ranges::count(record.accepted_files, file) == 0) {
+    files.insert(std::ranges::lower_bound(files, file), file);
+  }
+}
+
+std::vector<std::string> list_loaded_paths(const wire::JobRecordT& record) {
+  std::set<std::string> paths;
+  std::ranges::transform(record.loaded_files, std::inserter(paths, paths.end()), get_loaded_path);
+  return {paths.begin(), paths.end()};
+}
+
+std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::vector<std::string>& files) {
+  const auto changed = std::ranges::find_if(files, [&](const std::string& file) {
+    return !std::ranges::binary_search(record.loaded_files, file) &&
+           std::ranges::count(record.accepted_files, file) == 0 &&
+           std::ranges::count(record.loaded_files, get_loaded_path(file), get_loaded_path) > 0;
+  });
+  return changed == files.end() ? "" : get_loaded_path(*changed);
+}
+
+void add_host_mounts(wire::JobRecordT& record, const std::vector<std::unique_ptr<wire::JobMountT>>& mounts) {
+  for (const auto& mount : mounts) {
+    if (record.mounts.size() < kMaxMountCount && !may_have_own_copy(*record.request, mount->path) &&
+        std::ranges::count(record.mounts, mount->path, &wire::JobMountT::path) == 0) {
+      record.mounts.push_back(std::make_unique<wire::JobMountT>(*mount));
+    }
+  }
+}
+
+std::vector<std::string> encode_mounts(const wire::JobRecordT& record) {
+  std::vector<std::string> entries;
+  for (const auto& mount : record.mounts) {
+    if (!mount->is_optional) {
+      entries.push_back(fmt::format("{} {:d} {}", mount->inode, mount->is_remote, mount->path));
+    }
+  }
+  return entries;
+}
+
+std::vector<JobMount> decode_mounts(const std::vector<std::string>& entries) {
+  std::vector<JobMount> mounts;
+  for (const std::string& entry : entries) {
+    JobMount& mount = mounts.emplace_back();
+    std::istringstream fields(entry);
+    std::getline(fields >> mount.inode >> mount.is_remote >> std::ws, mount.path, '\0');
+  }
+  return mounts;
+}
+
+}  // namespace floe

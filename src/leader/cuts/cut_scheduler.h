@@ -1,0 +1,139 @@
+#pragma once
+
+#include "leader/cuts/cut_attempt.h"
+#include "leader/cuts/group_checkpointer.h"
+#include "leader/cuts/partial_freeze.h"
+#include "leader/disks/reclaimer.h"
+
+namespace floe {
+
+enum class ThawCause : uint8_t { kOperator, kMainsReturned, kNodeRestarted };
+
+/// Fails if `cause` may not end the freeze of `record`: only the operator ends a freeze that no outage or exit caused.
+Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
+/// Whether a thaw of `cause` overrides a UPS that was on battery when it fell silent.
+bool overrides_outage(const LeaderContext& context, ThawCause cause);
+
+/// Records the inherited deadline of an alarm by this leader's clock, so that the next leader inherits it too.
+Future<> record_inherited_deadline(const LeaderContext& context);
+
+/// Decides which cut runs, and reports each by its deadline.
+///
+/// Checkpoints run one at a time, and so do export images. A freeze abandons both, and a second freeze joins the first.
+/// A checkpoint is satisfied by any cut that began after it was requested. An image is saved also while a cut waits for
+/// step boundaries, since a step may be waiting for the image.
+class CutScheduler : public AsyncScope {
+ public:
+  CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer);
+
+  /// Runs a GroupCheckpointer for each group, and resumes the retries of an alarm. Never completes.
+  Future<> run();
+
+  Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
+  /// Fails with kConflict if a machine may halt, and with kUnavailable while a silent one may have halted.
+  Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
+  Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
+
+  /// Makes a checkpoint or an export image that has stopped the cluster start again.
+  void restart_checkpoint();
+
+  /// Names what delays a periodic checkpoint that is overdue. Otherwise it is empty.
+  std::string describe_overdue_checkpoint() const;
+
+  /// See CutAttempt::find_max_flush_time. The limit also holds between the attempts of a freeze.
+  std::optional<Duration> update_max_flush_time();
+
+  bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
+  bool is_busy() const { return is_saving_cut() || image_attempt_ != nullptr; }
+  /// The cut that is at or past its stop point and has no outcome yet, or kNoCut.
+  CutId get_pending_cut() const { return attempt_ && attempt_->has_permit() ? attempt_->get_cut() : kNoCut; }
+
+  // For GroupCheckpointer.
+  /// Saves a cut of all groups or of one, unless such a cut that began after `min_start_time` completes first.
+  Future<wire::CutReplyT> checkpoint(GroupScope groups, wire::CutCause cause, TimePoint min_start_time,
+                                     TimePoint deadline);
+  /// When this leader began the last completed cut of `group`.
+  TimePoint get_last_start_time(const std::string& group) { return last_cuts_[{group}].start_time; }
+  bool has_attempt(const std::string& group) const { return attempt_ && includes_group(attempt_->get_groups(), group); }
+  bool is_saving_group(const std::string& group) const { return has_attempt(group) || is_freezing(); }
+  /// Empty if no attempt runs.
+  std::string describe_attempt() const { return attempt_ ? attempt_->describe_progress() : ""; }
+  // These two complete once the operations that were requested earlier have ended.
+  Future<> wait_for_other_groups();
+  Future<> wait_for_images();
+
+ private:
+  struct CompletedCut {
+    wire::CutReplyT reply;
+    TimePoint start_time;
+  };
+  struct FreezeWaiter {
+    Promise<wire::CutReplyT> promise;
+    bool is_alarm = false;
+  };
+
+  /// Without a `root`, the attempt was preempted, or has failed without `missing_nodes`.
+  struct ImageOutcome {
+    std::optional<wire::BlobT> root;
+    std::vector<NodeId> missing_nodes;
+  };
+
+  /// Requires the lock of `image_mutex_`.
+  Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
+  /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
+  Future<> wait_for_nodes(std::vector<NodeId> nodes);
+  GroupCheckpointer& find_or_add_checkpointer(const std::string& group);
+  Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, wire::CutCause cause, TimePoint deadline);
+  void record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time);
+  Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
+  Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
+  Future<> resume_inherited_alarm();
+  /// Delays only the report of a completed freeze, and briefly, so that a small rebuild can restore the redundancy.
+  Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
+  /// Runs for as long as the freeze state awaits a cut.
+  Future<> run_freeze(TimePoint deadline);
+  /// Whether an alarm has time for a further attempt that waits for the jobs.
+  bool has_alarm_time() const;
+  /// Keeps writes admitted, or admits them again, if the next attempt of an alarm may find a job inside a step.
+  void admit_writes_for_jobs();
+  /// Answers the waiters with `reply`, except those of an alarm that a later attempt may still satisfy in time.
+  void answer_freeze_waiters(std::vector<FreezeWaiter> waiters, const wire::CutReplyT& reply);
+  /// Fails only if the attempt is preempted. Otherwise it calls `on_outcome` just before the stop point ends.
+  Future<wire::CutReplyT> run_attempt(wire::CutKind kind, wire::CutCause cause, GroupScope groups, TimePoint deadline,
+                                      Function<void(wire::CutOutcome)> on_outcome = nullptr);
+  /// The same for a freeze of the groups that can be saved. It is preempted once fewer can.
+  Future<wire::CutReplyT> run_freeze_attempt(TimePoint deadline, Function<void(wire::CutOutcome)> on_outcome);
+  Future<wire::CutReplyT> report_committed_freeze();
+  bool is_alarmed() const { return is_alarm_state(stops_.get_freeze_state()); }
+  bool is_saving_cut() const { return attempt_ != nullptr || is_freezing(); }
+  /// Completes once no freeze runs, or the freeze waits for a job that can still write.
+  Future<> wait_until_image_allowed();
+  Future<> wait_for_freeze_to_end();
+  bool is_committing() const { return attempt_ && attempt_->has_begun_commit(); }
+
+  const LeaderContext& context_;
+  StopController& stops_;
+  Store& store_;
+  Reclaimer& reclaimer_;
+
+  std::shared_ptr<CutAttempt> attempt_;
+  AsyncMutex checkpoint_mutex_;
+  std::shared_ptr<CutAttempt> image_attempt_;
+  AsyncMutex image_mutex_;
+  /// Orders the requests to freeze and to thaw.
+  AsyncMutex request_mutex_;
+  std::vector<FreezeWaiter> freeze_waiters_;
+  /// The earliest time by which one of the `freeze_waiters_` that joined a running freeze needs it to complete.
+  TimePoint joined_deadline_ = TimePoint::max();
+  /// The earliest deadline of the alarms since the last thaw, less the time to report. A commit that may still take
+  /// effect ends that time.
+  TimePoint alarm_deadline_ = TimePoint::max();
+  std::optional<Duration> max_flush_time_;
+
+  PartialFreeze partial_freeze_{context_};
+  /// For all groups, and for each by itself.
+  std::map<GroupScope, CompletedCut> last_cuts_;
+  std::map<std::string, GroupCheckpointer> checkpointers_;
+};
+
+}  // namespace floe

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "leader/disks/compactor.h"
+#include "leader/membership/manifest_publisher.h"
+
+namespace floe {
+
+/// Frees disk space after each cut and whenever the disks are filling: by mark and sweep, then by the expiry of cuts
+/// that are retained only while there is room, then by compaction.
+///
+/// The roots are listed at a stop point that halts only transfers, so it needs no step boundary and stalls no local
+/// write. Only stripes begun before that stop can be swept.
+class Reclaimer : public AsyncScope {
+ public:
+  Reclaimer(const LeaderContext& context, StopController& stops, Store& store, ManifestPublisher& publisher)
+      : context_(context), stops_(stops), store_(store), publisher_(publisher), compactor_(context, stops, store) {}
+
+  /// Never completes.
+  Future<> run();
+  void request_sweep() { is_requested_ = true; }
+  /// Unless the cluster is frozen, expires the optional cuts, and requests a sweep if that may free much.
+  Future<> free_optional_space();
+  /// Fails with kConflict if it is preempted before the roots are listed.
+  Future<> sweep();
+  /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
+  bool may_have_much_garbage() const;
+  /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
+  std::string describe_shortage() const;
+  bool is_short_of_space() const { return measure_pressure() != SpacePressure::kNone || lacks_reserved_space(); }
+
+  /// Held while the placement map changes, so that marks and sweeps see one map.
+  AsyncMutex& get_placement_mutex() { return placement_mutex_; }
+
+ private:
+  SpacePressure measure_pressure() const;
+  /// Whether the disks have less room than is reserved for a flush, as after another program has filled them.
+  bool lacks_reserved_space() const;
+  bool are_all_nodes_present() const;
+  bool is_sweep_due() const;
+  bool are_writers_blocked() const;
+  bool may_expire_restart_cut() const;
+  Future<> reclaim_space();
+  /// Completes as `step` of a sweep does, or fails with kConflict once the placement map must change.
+  template <typename T>
+  Future<T> yield_to_placement_change(Future<T> step);
+  /// Has `nodes` list their roots at a stop point, and returns its epoch. Adds the record's roots to `roots`.
+  Future<Epoch> list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots);
+  /// The caller holds `sweep_mutex_`.
+  Future<UsageReports> mark_and_sweep();
+  /// Applies `expire` to the record, and returns whether it has removed a cut.
+  Future<bool> apply_expiry(void (*expire)(ClusterRecord&));
+
+  const LeaderContext& context_;
+  StopController& stops_;
+  Store& store_;
+  ManifestPublisher& publisher_;
+  Compactor compactor_;
+  /// Held by a sweep and by the compaction that follows it.
+  AsyncMutex sweep_mutex_;
+  AsyncMutex placement_mutex_;
+  bool is_requested_ = false;
+  /// The epoch of the last sweep that has listed its roots, or 0.
+  Epoch sweep_epoch_ = 0;
+  uint64_t used_bytes_after_sweep_ = 0;
+  /// The last time at which writers had room, or reclamation could still make some. The maximum while it runs.
+  TimePoint last_progress_time_ = TimePoint::max();
+};
+
+}  // namespace floe
