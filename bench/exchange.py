@@ -5,10 +5,9 @@ TCP, or shared memory where Floe has one node. The versions run alternately, and
 import argparse
 import os
 import statistics
-import subprocess
 from pathlib import Path
 
-from speed import MPIRUN, Figures, format_range, parse_figures
+from speed import Case, format_range, parse_figures, run_mpi
 
 from harness.cluster import LocalCluster
 from harness.processes import get_program
@@ -25,26 +24,16 @@ CASES = {
 }
 
 
-def run_mpi(arguments: list[str], task_count: int, transport: str) -> Figures:
-    # mpirun's own binding would ignore the caller's affinity.
-    cores = " ".join(map(str, sorted(os.sched_getaffinity(0))))
-    # Each rank has a session, as each node has, since the scheduler shares a core among sessions.
-    script = f'cores=({cores}); exec setsid --wait taskset -c "${{cores[OMPI_COMM_WORLD_RANK]}}" "$@"'
-    binding = ["bash", "-c", script, "bash"]
-    options = ["--bind-to", "none", "--mca", "btl", f"{transport},self", "--mca", "mpi_yield_when_idle", "0"]
-    program = get_program("mpi_layered" if "=" in arguments[0] else "mpi_solver")
-    command = [*MPIRUN, *options, "-n", str(task_count), *binding, str(program), *arguments]
-    return parse_figures(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout)
-
-
 def compare_case(cluster: LocalCluster, name: str, node_count: int, options: argparse.Namespace) -> None:
     arguments = CASES[name].split()
+    model = "layered" if "=" in arguments[0] else "solver"
+    case = Case(node_count, model, CASES[name], 0, options.tasks // node_count, is_confined=True)
     floe_rates, mpi_rates = [], []
     for _ in range(options.runs):
         command = ["--name=speed", "--tasks", options.tasks, "--", get_program("floe_exchange"), *arguments]
         floe = parse_figures(cluster.run("run", *command).stdout)
-        cluster.run("delete", "layered" if "=" in arguments[0] else "solver")
-        mpi = run_mpi(arguments, options.tasks, "vader" if node_count == 1 else "tcp")
+        cluster.run("delete", model)
+        mpi = run_mpi(case, f"mpi_{model}", *arguments)
         assert floe["result"] == mpi["result"], f"Floe computed {floe}, and MPI {mpi}"
         floe_rates.append(float(floe["steps_per_second"]))
         mpi_rates.append(float(mpi["steps_per_second"]))

@@ -102,8 +102,13 @@ def run_job(cluster: LocalCluster, task_count: int, program: str, *arguments: Ar
 def run_mpi(case: Case, program: str, *arguments: Argument) -> Figures:
     """The ranks use shared memory if Floe has one node, and otherwise TCP. They are bound to cores if tasks are."""
     transport = "vader,self" if case.node_count == 1 else "tcp,self"
-    binding = "hwthread" if case.is_confined or case.node_count == 1 else "none"
-    options = ["--mca", "btl", transport, "--bind-to", binding, "-n", str(case.task_count)]
+    options = ["--mca", "btl", transport, "--bind-to", "none", "-n", str(case.task_count)]
+    if case.is_confined or case.node_count == 1:
+        # mpirun's own binding would ignore the caller's affinity.
+        cores = " ".join(map(str, sorted(os.sched_getaffinity(0))))
+        # Each rank has a session, as each node has, since the scheduler shares a core among sessions.
+        script = f'cores=({cores}); exec setsid --wait taskset -c "${{cores[OMPI_COMM_WORLD_RANK]}}" "$@"'
+        options += ["--mca", "mpi_yield_when_idle", "0", "bash", "-c", script, "bash"]
     command = [*MPIRUN, *options, str(get_program(program)), *map(str, arguments)]
     return parse_figures(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout)
 

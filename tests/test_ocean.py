@@ -20,7 +20,7 @@ SLOW_EXCHANGE = """
 #include <dlfcn.h>
 #include <unistd.h>
 int floe_exchange(void* task, void* sends, size_t send_count, void* receives, size_t receive_count) {
-  if (access("slow", F_OK) == 0) usleep(10000);
+  if (access("slow", F_OK) == 0) usleep(60000);
   return ((typeof(&floe_exchange))dlsym(RTLD_NEXT, "floe_exchange"))(task, sends, send_count, receives, receive_count);
 }
 """

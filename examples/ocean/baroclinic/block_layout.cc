@@ -15,11 +15,11 @@ int get_block_boundary(int64_t block_index, int block_count, int cell_count) {
 /// Describes the cells next to the side or corner at the offsets: the ghost cells, or else the block's own.
 HaloTransfer describe_border(uint32_t peer, const Slabs& slabs, int eastward_offset, int northward_offset,
                              bool is_ghost) {
-  const auto get_first = [is_ghost](int offset, int count) {
-    return offset == 0 ? 0 : (offset < 0 ? 0 : count - kGhostWidth) + (is_ghost ? offset * kGhostWidth : 0);
+  const auto get_first = [is_ghost, width = slabs.ghost_width](int offset, int count) {
+    return offset == 0 ? 0 : (offset < 0 ? 0 : count - width) + (is_ghost ? offset * width : 0);
   };
-  const size_t column_count = eastward_offset == 0 ? slabs.column_count : kGhostWidth;
-  const size_t row_count = northward_offset == 0 ? slabs.row_count : kGhostWidth;
+  const size_t column_count = eastward_offset == 0 ? slabs.column_count : slabs.ghost_width;
+  const size_t row_count = northward_offset == 0 ? slabs.row_count : slabs.ghost_width;
   return {.task_index = peer,
           .address = slabs.get_line(get_first(northward_offset, slabs.row_count), 0) +
                      get_first(eastward_offset, slabs.column_count),
@@ -73,6 +73,10 @@ BlockExtent BlockLayout::get_extent(uint32_t task_index) const {
 BlockExtent BlockLayout::get_max_extent() const {
   return {.column_count = divide_rounding_up(grid_.column_count, block_column_count_),
           .row_count = divide_rounding_up(grid_.row_count, block_row_count_)};
+}
+
+int BlockLayout::get_max_ghost_width() const {
+  return std::max(kGhostWidth, std::min(grid_.column_count / block_column_count_, grid_.row_count / block_row_count_));
 }
 
 std::optional<uint32_t> BlockLayout::find_neighbor(uint32_t task_index, int eastward_offset,

@@ -57,6 +57,8 @@ class BlockLayout {
   /// No block has more rows or columns.
   BlockExtent get_max_extent() const;
   uint32_t get_block_count() const { return block_column_count_ * block_row_count_; }
+  /// Wider ghost cells would reach beyond an adjacent block.
+  int get_max_ghost_width() const;
   /// `slabs` has the extent of the task's block.
   HaloPlan make_halo_plan(uint32_t task_index, const Slabs& slabs) const;
 

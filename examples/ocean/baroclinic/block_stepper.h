@@ -21,7 +21,6 @@ class BlockStepper {
   const BlockMetrics metrics_;
   /// By the parity of the step count.
   const std::array<HaloPlan, 2> halo_plans_;
-  PrivateSlabs forcing_;
   MomentumKernel momentum_;
   BarotropicKernel barotropic_;
   TracerKernel tracers_;

@@ -206,6 +206,22 @@ TEST_P(BlockStepperTest, ResultDoesNotDependOnTheLayout) {
   }
 }
 
+TEST(BarotropicKernelTest, OneExchangeServesManySubsteps) {
+  struct CountingExchanger : LocalHaloExchanger {
+    Result<> exchange_halos(const HaloPlan& plan) override {
+      ++call_count;
+      return LocalHaloExchanger::exchange_halos(plan);
+    }
+    int call_count = 0;
+  } exchanger;
+  const Basin basin = make_random_basin(true, 3);
+  Discretization discretization = make_discretization(basin, kLevelCount);
+  discretization.substep_count = 40;
+  LocalBlock block(basin, make_varied_climatology(), discretization, BlockLayout(discretization.grid, 1), 0);
+  ASSERT_TRUE(block.advance_step(exchanger));
+  EXPECT_EQ(exchanger.call_count, 1 + 3);
+}
+
 TEST(BaroclinicPhysicsTest, LevelStratificationStaysAtRestOverAFlatFloor) {
   Basin basin = make_random_basin(true);
   std::ranges::replace_if(

@@ -23,15 +23,16 @@ std::vector<double> TracerField::sample_column(double longitude, double latitude
     const float* line = &values[(level * latitudes.coordinates.size() + row) * longitudes.coordinates.size()];
     return std::lerp(line[x.lower_index], line[x.upper_index], x.upper_weight);
   };
-  const auto sample_level = [&](size_t level) {
-    return std::lerp(sample_row(level, y.lower_index), sample_row(level, y.upper_index), y.upper_weight);
-  };
+  std::vector<double> profile(depths.size());
+  for (size_t level = 0; level < depths.size(); ++level) {
+    profile[level] = std::lerp(sample_row(level, y.lower_index), sample_row(level, y.upper_index), y.upper_weight);
+  }
   std::vector<double> column;
   column.reserve(level_depths.size());
   for (const double depth : level_depths) {
     const size_t below = std::lower_bound(depths.begin() + 1, depths.end() - 1, depth) - depths.begin();
     const double weight = std::clamp((depth - depths[below - 1]) / (depths[below] - depths[below - 1]), 0.0, 1.0);
-    column.push_back(std::lerp(sample_level(below - 1), sample_level(below), weight));
+    column.push_back(std::lerp(profile[below - 1], profile[below], weight));
   }
   return column;
 }

@@ -4,7 +4,7 @@
 
 namespace floe::ocean {
 
-void ColumnSolver::factorize(ColumnRange columns) {
+FLOE_FOR_EACH_INSTRUCTION_SET void ColumnSolver::factorize(ColumnRange columns) {
   for (int level = 0; level < level_count_; ++level) {
     const double* const upper = above[level];
     const double* const previous_factor = below[level - 1];
@@ -17,7 +17,7 @@ void ColumnSolver::factorize(ColumnRange columns) {
   }
 }
 
-void ColumnSolver::solve(ColumnRange columns, RowBuffer& values) {
+FLOE_FOR_EACH_INSTRUCTION_SET void ColumnSolver::solve(ColumnRange columns, RowBuffer& values) {
   for (int level = 0; level < level_count_; ++level) {
     const double* const upper = above[level];
     const double* const pivot = diagonal[level];
@@ -37,7 +37,7 @@ void ColumnSolver::solve(ColumnRange columns, RowBuffer& values) {
 BlockMetrics::BlockMetrics(const Block& block)
     : discretization_(block.get_discretization()), interface_depths_(discretization_.list_interface_depths()) {
   const Grid& grid = discretization_.grid;
-  for (int row = -1; row <= block.get_extent().row_count; ++row) {
+  for (int row = -kMaxGhostWidth; row < block.get_extent().row_count + kMaxGhostWidth; ++row) {
     const int grid_row = std::clamp(block.get_extent().first_row + row, 0, grid.row_count - 1);
     step_metrics_.push_back(compute_row_metrics(grid, grid_row, get_time_step()));
     substep_metrics_.push_back(compute_row_metrics(grid, grid_row, get_time_step() / get_substep_count()));

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/instruction_sets.h"
 #include "ocean/baroclinic/block.h"
 
 namespace floe::ocean {
@@ -82,9 +83,9 @@ class BlockMetrics {
  public:
   explicit BlockMetrics(const Block& block);
 
-  /// `row` is from -1 to the block's row count.
-  const RowMetrics& get_step_metrics(int row) const { return step_metrics_[row + 1]; }
-  const RowMetrics& get_substep_metrics(int row) const { return substep_metrics_[row + 1]; }
+  /// `row` may be up to kMaxGhostWidth rows outside the block.
+  const RowMetrics& get_step_metrics(int row) const { return step_metrics_[row + kMaxGhostWidth]; }
+  const RowMetrics& get_substep_metrics(int row) const { return substep_metrics_[row + kMaxGhostWidth]; }
   double get_time_step() const { return discretization_.time_step; }
   int get_substep_count() const { return discretization_.substep_count; }
   /// `level` may be the level count.

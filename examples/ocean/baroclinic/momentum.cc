@@ -45,7 +45,7 @@ MomentumKernel::MomentumKernel(const BlockMetrics& metrics, const BlockState& sh
       solver_(shape) {}
 
 // The Coriolis force of v uses the new u, which is stable while the time step resolves the rotation.
-void MomentumKernel::advance_momentum(const StepFields& fields, const Slabs& forcing) {
+FLOE_FOR_EACH_INSTRUCTION_SET void MomentumKernel::advance_momentum(const StepFields& fields, const Slabs& forcing) {
   diagnose_v_deviation(fields, -2, row_.v_deviation);
   for (int row = -1; row <= fields.current.row_count; ++row) {
     std::swap(row_, southern_row_);

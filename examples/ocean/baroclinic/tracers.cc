@@ -34,7 +34,7 @@ TracerKernel::TracerKernel(const BlockMetrics& metrics, const BlockState& shape)
       scratch_(shape),
       solver_(shape) {}
 
-void TracerKernel::advance_tracers(const StepFields& fields, const Slabs& mean_flow) {
+FLOE_FOR_EACH_INSTRUCTION_SET void TracerKernel::advance_tracers(const StepFields& fields, const Slabs& mean_flow) {
   compute_fluxes(fields, mean_flow, kV, -1, northern_);
   for (int row = 0; row < fields.current.row_count; ++row) {
     std::swap(northern_, southern_);

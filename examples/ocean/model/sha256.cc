@@ -10,8 +10,9 @@
 namespace floe::ocean {
 
 Sha256 compute_sha256(std::initializer_list<std::span<const std::byte>> parts) {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);  // It takes as long as 1 KiB.
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  FLOE_CHECK(context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr));
+  FLOE_CHECK(context && EVP_DigestInit_ex(context.get(), algorithm, nullptr));
   for (const std::span<const std::byte> part : parts) {
     FLOE_CHECK(EVP_DigestUpdate(context.get(), part.data(), part.size()));
   }
