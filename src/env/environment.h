@@ -15,6 +15,8 @@
 
 namespace floe {
 
+class SharedFiles;
+
 /// The seam between node code and its machine, real or simulated. Only Node takes all of it; each component takes
 /// the parts that it uses. Everything runs on one event loop thread, except the functions given to `compute`.
 struct Environment {
@@ -30,6 +32,8 @@ struct Environment {
   MemberFile& member_file;
   PowerSupply* power = nullptr;     ///< Null on a machine with no power signals.
   TaskFiles* task_files = nullptr;  ///< Null on a machine whose tasks have no file system.
+  /// Null on a machine that cannot write or read a backup.
+  SharedFiles* shared_files = nullptr;
 };
 
 }  // namespace floe

@@ -90,6 +90,8 @@ struct FileObservation {
   std::vector<JobMount> mounts;
   /// The process is not observed if that would keep setuid programs from gaining privileges.
   bool allows_setuid = false;
+  /// If not 0, it replaces the job's id in the UndoLogLocation.
+  uint64_t undo_log_id = 0;
 };
 
 /// Determines the directory of a job's undo logs.
@@ -121,6 +123,8 @@ struct FileRollback {
   bool must_log_changes = false;
   /// Another machine has already restored the files that all machines share.
   bool omits_shared_files = false;
+  /// No retained cut has kept the logs. Unless they reach back to `target_version`, the working directory is named.
+  bool may_have_expired = false;
 };
 
 }  // namespace floe
