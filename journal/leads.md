@@ -21,7 +21,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. A hang is not excluded. |
 | Alarm | On a loaded machine, an alarm of 12 s waited 8.8 s and interrupted a job whose steps take about 1 s. It rewrote 36 MiB on 4 nodes with 48 MiB each. Four more runs interrupted nothing. |
 | New hosts | `test_freeze_completes_without_a_new_host_that_has_run_no_step` failed in one of two whole runs: the freeze completed, but the generation was 2, so the cluster had been rolled back. |
-| Slurm | `test_requeued_script_resumes_an_mpi_job_on_its_new_hosts` failed in one of two whole runs: Slurm's output file had one line more than `floe logs`, with `step 200` before the result. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |

@@ -243,6 +243,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W387](W387-mtu-black-hole.md) | A port that began to drop large frames left the status `PROTECTED` | fixed |
 | [W388](W388-stress-on-the-air.md) | floe-ocean reversed the gyres for a stress on the air | fixed |
 | [W398](W398-overdue-checkpoint-not-reported.md) | The status omitted an overdue checkpoint | fixed |
+| [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |

@@ -97,6 +97,7 @@ static struct State read_state(void) {
 static void save_if_asked(struct State state) {
   if (!floe_should_save(state.step)) return;
   REQUIRE(count_restart_files() == 0);
+  if (rank == 0) printf("saving %" PRIu64 "\n", state.step);
   write_state(state);
   while (is_last_rank() && has_file("hang")) usleep(1000);
   const floe_status status = floe_complete_save(!(is_last_rank() && has_file("invalid")));

@@ -92,7 +92,7 @@ def test_requeued_script_resumes_an_mpi_job_on_its_new_hosts(cluster, ring, slur
     assert list_task_nodes(cluster, "ring") == [2, 2, 3, 3]
     output = ring.finish()["stdout"]
     slurm.wait_for_end()
-    lines = [line for line in slurm.read_output().splitlines() if line.startswith(("step ", "result "))]
+    lines = [line for line in slurm.read_output().splitlines() if line.startswith(("step ", "saving ", "result "))]
     assert lines == output.splitlines()
 
 

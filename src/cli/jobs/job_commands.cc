@@ -213,14 +213,15 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
     request.restores = reply->restores;
     request.has_restores = true;
     request.wait_seconds = to_seconds(kWatchInterval);
-    if (request.include_output && reply->has_more_output) {
+    // Only a request acknowledges output, and the job's next allocation prints all that is unacknowledged.
+    const bool is_paused = job.state == wire::JobState::kPaused;
+    if (request.include_output && (reply->has_more_output || (is_paused && !reply->output.empty()))) {
       continue;
     }
     if (has_ended(job) || (options.should_stop && options.should_stop(job))) {
       return job;
     }
     // The node replies at once for a paused job, and may for unfetched output.
-    const bool is_paused = job.state == wire::JobState::kPaused;
     if (is_paused) {
       show_progress(describe_job(job) + (job.reason.empty() ? "; waiting for `floe resume`" : ""));
     }

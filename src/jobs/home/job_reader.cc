@@ -27,7 +27,12 @@ void Job::set_reader_connected(bool is_connected) {
   if (is_connected) {
     reader_timer_.start(kReaderTimeout, [this] { set_reader_connected(false); });
   } else {
-    reader_timer_.start(kReconnectTimeout, [this] { output_.set_reader_cursor(std::nullopt); });
+    reader_timer_.start(kReconnectTimeout, [this] {
+      // A requeued command continues at the cursor, however long it has waited for its allocation.
+      if (record_.request->allocation_id.empty() || !can_resume(record_.state)) {
+        output_.set_reader_cursor(std::nullopt);
+      }
+    });
     pause_without_reader();
   }
   notify_if_output_unblocked();
