@@ -169,7 +169,7 @@ std::vector<std::string> Job::list_unflushed_files() const {
 
 void Job::expire_undo_logs() {
   const FileVersion own_version =
-      can_resume(record_.state) || record_.state == wire::JobState::kDone ? record_.file_version : UINT64_MAX;
+      can_resume(record_.state) || record_.state == wire::JobState::kDone ? get_step_file_version(record_) : UINT64_MAX;
   const FileVersion version = std::min(own_version, cluster_.find_oldest_file_version(record_.id));
   if (record_.has_files && version > std::exchange(expired_file_version_, version)) {
     wire::ExpireUndoLogsRequestT request;
@@ -184,7 +184,7 @@ void Job::expire_undo_logs() {
 Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
   wire::RollBackFilesRequestT request;
   request.directories = make_directories(record_);
-  request.target_version = record_.file_version;
+  request.target_version = record_.is_file_version_stale ? get_step_file_version(record_) : record_.file_version;
   request.own_version = get_file_version();
   request.is_listing_only = record_.is_file_version_stale;
   request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);

@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "jobs/home/job.h"
 #include "jobs/record/job_record.h"
+#include "jobs/record/observed_files.h"
 
 namespace floe {
 
@@ -141,6 +142,7 @@ void Job::stop_if_yielded() {
   if (get_end_step_index(record_) > record_.step_index + 1) {
     count_probe<"jobs.stopped_at_different_steps">();
   }
+  add_yielded_steps(record_);
   stop_job(true);
 }
 

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "jobs/record/directory_check.h"
+#include "jobs/record/job_record.h"
 
 namespace floe {
 namespace {
@@ -42,6 +43,23 @@ std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::
            std::ranges::count(record.loaded_files, get_loaded_path(file), get_loaded_path) > 0;
   });
   return changed == files.end() ? "" : get_loaded_path(*changed);
+}
+
+void add_yielded_steps(wire::JobRecordT& record) {
+  std::vector<wire::YieldedSteps>& steps = record.yielded_steps;
+  std::erase_if(steps, [&](const wire::YieldedSteps& entry) { return entry.end_step_index() <= record.step_index; });
+  const uint64_t end_step_index = get_end_step_index(record);
+  if (record.request->is_restartable && !record.saves &&
+      (steps.empty() || steps.back().end_step_index() < end_step_index)) {
+    steps.emplace_back(end_step_index, record.file_version);
+  }
+}
+
+FileVersion get_step_file_version(const wire::JobRecordT& record) {
+  const auto steps =
+      std::ranges::upper_bound(record.yielded_steps, record.step_index, {}, &wire::YieldedSteps::end_step_index);
+  const bool has_yielded = steps != record.yielded_steps.end() && record.state != wire::JobState::kDone;
+  return has_yielded ? steps->file_version() : record.file_version;
 }
 
 void add_host_mounts(wire::JobRecordT& record, const std::vector<std::unique_ptr<wire::JobMountT>>& mounts) {

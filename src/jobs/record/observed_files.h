@@ -1,4 +1,4 @@
-// The rules by which a job's record follows the code that its tasks load, and the mounts that its hosts have.
+// The rules by which a job's record follows the code that its tasks load, their files, and the mounts of its hosts.
 #pragma once
 
 #include <string>
@@ -15,6 +15,11 @@ void add_loaded_file(wire::JobRecordT& record, const std::string& file);
 std::vector<std::string> list_loaded_paths(const wire::JobRecordT& record);
 /// Returns the path of one of `files`, as "SHA256 PATH", that the job has loaded only with other contents, or else "".
 std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::vector<std::string>& files);
+
+/// Call it when the job stops at yields, once `record.tasks` have their positions.
+void add_yielded_steps(wire::JobRecordT& record);
+/// Returns a version that precedes every change of the current step, which a later cut may make the tasks repeat.
+FileVersion get_step_file_version(const wire::JobRecordT& record);
 
 /// Adds the `mounts` of one host to those of the job.
 void add_host_mounts(wire::JobRecordT& record, const std::vector<std::unique_ptr<wire::JobMountT>>& mounts);
