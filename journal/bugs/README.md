@@ -232,8 +232,9 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W380](W380-reopened-file-repeats-records.md) | A file that each step reopened repeated records after a restore | fixed |
 | [L400](L400-checkpoint-changes-files.md) | A checkpoint without a fault erased or split a task's file | fixed |
 | [L410](L410-restore-undoes-other-writer.md) | A restore undid another program's write in place | fixed |
-| [L480](L480-unlogged-truncation-and-rename.md) | A restore missed a truncation through /dev/fd, and renames to unlogged paths | partly fixed |
+| [L480](L480-unlogged-truncation-and-rename.md) | A restore missed a truncation through /dev/fd, and renames to unlogged paths | fixed |
 | [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
+| [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
 | [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |
 | [W382](W382-snapshot-part.md) | A part of a snapshot had other elements | fixed |
 | [W383](W383-run-task-ok-before-done.md) | `floe_run_task` returned `FLOE_OK` for a task that was not done | fixed |

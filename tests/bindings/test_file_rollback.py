@@ -22,10 +22,10 @@ def finish_job(cluster, jobs):
     return cluster.run_json("wait", "job")
 
 
-def run_after_checkpoint(cluster, jobs, statement, setup=""):
+def run_after_checkpoint(cluster, jobs, statement, setup="", options=()):
     """Starts a job, and has one step after a checkpoint run `statement`. A repetition of that step does not."""
     step = f"if exists('go'): os.unlink('go'); {statement}; open('ran', 'w').close()"
-    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    jobs.start_job("job", "--tasks=1", *options, setup=setup, step=step)
     cluster.run("checkpoint")
     jobs.create_files("go")
     jobs.wait_for_file("ran")
@@ -39,6 +39,10 @@ def describe_tree(directory):
         contents = os.readlink(path) if path.is_symlink() else path.is_file() and (path.read_text(), status.st_mtime_ns)
         entries[str(path.relative_to(directory))] = (oct(status.st_mode), status.st_uid, status.st_gid, contents)
     return entries
+
+
+def omit_times(tree):
+    return {name: (mode, contents and contents[0]) for name, (mode, _, _, contents) in tree.items()}
 
 
 def list_records(jobs):
@@ -192,21 +196,39 @@ def test_file_that_a_user_has_created_again_does_not_keep_an_unrelated_file(clus
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "command")]
 
 
-@pytest.mark.parametrize("command", [
-    "exec 3>>data; echo 2 > /dev/fd/3",
-    "(echo 2 > /dev/stderr) 2>>data",
-    pytest.param(
-        "ln -s /dev/stderr link; (echo 2 > link) 2>>data",
-        marks=pytest.mark.xfail(reason="L480: a link to the name of a descriptor is not resolved", strict=True),
-    ),
-])
-def test_truncation_through_the_name_of_a_descriptor_is_undone(cluster, jobs, command):
+# Each changes the file NAME. The descriptor 900 is one that the node does not have.
+INDIRECT_CHANGES = {
+    "descriptor": "exec 3>>NAME; echo 2 > /dev/fd/3",
+    "high_descriptor": "exec 900>>NAME; echo 2 > /dev/fd/900",
+    "stderr": "(echo 2 > /dev/stderr) 2>>NAME",
+    "stdin": "(echo 2 > /dev/stdin) <NAME",
+    "linked_stderr": "ln -s /dev/stderr inner; ln -s inner outer; (echo 2 > outer) 2>>NAME",
+    "linked_directory": "ln -s /dev/fd descriptors; exec 3>>NAME; echo 2 > descriptors/3",
+    "relative_stdout": "(cd /dev; echo 2 > ./stdout) >>NAME",
+    "parent_descriptor": "exec 3>>NAME; (exec 3>&-; echo 2 > /proc/$$/fd/3)",
+    "working_directory": "echo 2 > /proc/thread-self/cwd/NAME",
+    "truncate_call": "perl -e 'truncate(q(/dev/stdout), 0) or die' >>NAME",
+    "removal": "exec 3<.; rm /dev/fd/3/NAME",
+    "rename": "exec 3<.; mv /dev/fd/3/NAME /proc/self/cwd/NAME.1",
+    "mode": "exec 3<NAME; chmod 700 /dev/fd/3",
+    "hard_link": "exec 3<NAME; ln -L /dev/fd/3 NAME.1",
+    "dangling_link": "ln -s NAME.1 dangling; echo 2 > dangling",
+}
+
+
+def test_changes_through_symbolic_links_and_names_of_descriptors_are_undone(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
-    (jobs.directory / "data").write_text("first\n")
-    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
+    tree = jobs.directory / "tree"
+    tree.mkdir()
+    for name in INDIRECT_CHANGES:
+        (tree / name).write_text("first\n")
+    expected_tree = describe_tree(tree)
+    script = "; ".join(command.replace("NAME", name) for name, command in INDIRECT_CHANGES.items())
+    run_after_checkpoint(cluster, jobs, f"run(['bash', '-ec', {script!r}], cwd='tree', check=True)",
+                         setup="from subprocess import run")
     cluster.run("restore")
     assert finish_job(cluster, jobs)["untruncated_files"] == []
-    assert (jobs.directory / "data").read_text() == "first\n"
+    assert omit_times(describe_tree(tree)) == omit_times(expected_tree)
 
 
 @pytest.mark.parametrize("command", ["echo 2 > .cache/new; mv .cache/new data", "mv data .cache/old"])
@@ -217,6 +239,49 @@ def test_file_that_is_renamed_from_or_to_an_unlogged_path_is_named(cluster, jobs
     run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
     cluster.run("restore")
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
+
+
+def test_file_that_is_renamed_from_or_to_an_append_only_file_is_kept_and_named(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    for name in ("first_log", "second_log", "staged"):
+        (jobs.directory / name).write_text(f"{name}\n")
+    command = "mv first_log archive; echo new > first_log; mv staged second_log"
+    options = ["--append-file=first_log", "--append-file=second_log"]
+    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0", options=options)
+    cluster.run("restore")
+    expected_paths = [str(jobs.directory / name) for name in ("archive", "first_log", "second_log", "staged")]
+    assert sorted(finish_job(cluster, jobs)["untruncated_files"]) == expected_paths
+    assert (jobs.directory / "archive").read_text() == "first_log\n"
+    assert (jobs.directory / "second_log").read_text() == "staged\n"
+
+
+def test_record_before_a_yield_is_named_if_a_later_cut_repeats_its_step(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off", deadline="15s")
+    step = f"""
+        if task.index == 0:
+            {APPEND_RECORD}
+        elif task.step_index == 3:
+            open("is_in_step", "w").close()
+            while not exists("ignore_yields"):
+                if task.should_yield():
+                    return floe.Step.YIELD
+                time.sleep(0.001)
+            open("ignores_yields", "w").close()
+            wait_for_file("job.done")
+    """
+    jobs.start_job("job", "--tasks=2", "--restartable", step=step)
+    jobs.wait_for_file("is_in_step")
+    for _ in range(3):  # The log of the record must outlast the cuts that precede it.
+        cluster.run("checkpoint")
+    jobs.create_files("ignore_yields")
+    jobs.wait_for_file("ignores_yields")
+    cluster.run("freeze", "--deadline=5s")
+    cluster.cut_power()
+    jobs.create_files("job.done")
+    cluster.power_on()
+    job = cluster.run_json("wait", "job")
+    assert list_records(jobs) == [0, 1, 2, 3, 3]
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
 
 
 def test_new_directory_with_a_file_of_another_program_is_kept_and_named(cluster, jobs):

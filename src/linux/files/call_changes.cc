@@ -7,6 +7,8 @@
 #include <fstream>
 #include <map>
 
+#include "linux/files/caller_path.h"
+
 namespace floe {
 namespace {
 
@@ -144,22 +146,22 @@ std::vector<FileChange> describe_rename(const std::string& source_path, const st
 }
 
 std::optional<FileChange> describe_link(const FileCall& call, const std::string& path) {
-  // That is how a file of O_TMPFILE gets a name.
-  constexpr std::string_view kOwnProcessPrefix = "/proc/self/";
-  const std::string& name = call.path.name;
-  const std::string source_path =
-      name.starts_with(kOwnProcessPrefix)
-          ? fmt::format("/proc/{}/{}", call.thread_id, name.substr(kOwnProcessPrefix.size()))
-          : call.path.directory + (name.empty() ? "" : "/" + name);
-  DirectoryEntry entry = open_directory_entry(source_path);
-  const bool follows_link = name.empty() || (call.flags & AT_SYMLINK_FOLLOW) != 0;
-  if (S_ISLNK(entry.status.st_mode) && follows_link) {
-    entry = {.file = FileDescriptor(::open(source_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC))};
-    ::fstat(entry.file.get(), &entry.status);
-  }
-  if (entry.status.st_mode == 0 || S_ISDIR(entry.status.st_mode) ||
-      !is_on_same_mount(source_path, follows_link ? 0 : AT_SYMLINK_NOFOLLOW, path)) {
+  // A file of O_TMPFILE has no other path than such a link.
+  const FileDescriptor source =
+      call.path.name.empty()
+          ? FileDescriptor(::open(call.path.directory.c_str(), O_PATH | O_CLOEXEC))
+          : resolve_caller_path(call.thread_id, call.path, (call.flags & AT_SYMLINK_FOLLOW) != 0).file;
+  const std::string source_link = get_own_link(source);
+  DirectoryEntry entry;
+  if (::fstat(source.get(), &entry.status) != 0 || S_ISDIR(entry.status.st_mode) ||
+      !is_on_same_mount(source_link, 0, path)) {
     return std::nullopt;
+  }
+  if (S_ISLNK(entry.status.st_mode)) {
+    entry.link_target = read_link_target(source, "");
+  } else if (S_ISREG(entry.status.st_mode)) {
+    entry.file.reset(::open(source_link.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    ::fstat(entry.file.get(), &entry.status);  // As in `open_directory_entry`.
   }
   const std::optional<ContentDigest> digest = entry.get_size() <= kMaxDigestedLinkSize || entry.status.st_nlink == 0
                                                   ? digest_file_range(entry.file.get(), 0, entry.get_size())

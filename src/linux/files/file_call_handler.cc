@@ -1,9 +1,7 @@
 #include "linux/files/file_call_handler.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <spdlog/spdlog.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +10,7 @@
 
 #include "linux/disk/file_system_sync.h"
 #include "linux/files/call_changes.h"
+#include "linux/files/caller_path.h"
 #include "linux/files/code_files.h"
 #include "linux/files/shared_mounts.h"
 
@@ -20,19 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Kind = FileCall::Kind;
-
-/// `directory` is the root for an absolute `name`. A link in /proc/self would lead to a file of the node, so such links
-/// fail with ELOOP.
-FileDescriptor open_path(const FileDescriptor& directory, const std::string& name, int flags) {
-  const open_how how{
-      .flags = static_cast<uint64_t>(flags | O_PATH | O_CLOEXEC),
-      .resolve = static_cast<uint64_t>(RESOLVE_NO_MAGICLINKS | (name.starts_with('/') ? RESOLVE_IN_ROOT : 0))};
-  long descriptor = -1;
-  do {
-    descriptor = ::syscall(SYS_openat2, directory.get(), name.c_str(), &how, sizeof(how));
-  } while (descriptor < 0 && errno == EAGAIN);
-  return FileDescriptor(static_cast<int>(descriptor));
-}
 
 bool read_cached_status(const std::string& path, int flags, struct statx& status) {
   return ::statx(AT_FDCWD, path.c_str(), flags | AT_STATX_DONT_SYNC,
@@ -45,21 +31,9 @@ bool is_same_file(const std::string& path, const struct statx& expected) {
          status.stx_dev_major == expected.stx_dev_major && status.stx_dev_minor == expected.stx_dev_minor;
 }
 
-std::string get_own_link(const FileDescriptor& file) { return fmt::format("/proc/thread-self/fd/{}", file.get()); }
-
-/// Returns the descriptor that a name such as /dev/stderr or /dev/fd/3 stands for.
-std::optional<std::string> find_named_descriptor(const fs::path& name) {
-  if (name == "/dev/stdout" || name == "/dev/stderr") {
-    return name == "/dev/stdout" ? "1" : "2";
-  }
-  const fs::path parent = name.parent_path();
-  return parent == "/dev/fd" || parent == "/proc/self/fd" ? std::optional(name.filename().string()) : std::nullopt;
-}
-
-/// Returns 0 if `name` is absent from the directory of `path`.
-uint64_t read_mount_id(const PathArgument& path, const std::string& name) {
-  const FileDescriptor file =
-      open_path(FileDescriptor(::open(path.directory.c_str(), O_PATH | O_CLOEXEC)), name, O_NOFOLLOW);
+/// Returns 0 if `path` is absent.
+uint64_t read_mount_id(pid_t thread_id, const PathArgument& path) {
+  const FileDescriptor file = resolve_caller_path(thread_id, path, false).file;
   struct statx status {};
   return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) == 0 ? status.stx_mnt_id
                                                                                                  : 0;
@@ -67,8 +41,9 @@ uint64_t read_mount_id(const PathArgument& path, const std::string& name) {
 
 /// Whether the source exists, on the mount of the target's directory.
 bool can_rename(const FileCall& call) {
-  const uint64_t mount_id = read_mount_id(call.path, call.path.name);
-  return mount_id != 0 && mount_id == read_mount_id(call.new_path, fs::path(call.new_path.name).parent_path() / ".");
+  const uint64_t mount_id = read_mount_id(call.thread_id, call.path);
+  const PathArgument target_directory{call.new_path.directory, fs::path(call.new_path.name).parent_path() / "."};
+  return mount_id != 0 && mount_id == read_mount_id(call.thread_id, target_directory);
 }
 
 }  // namespace
@@ -96,7 +71,6 @@ std::optional<ObservedFile> FileCallHandler::find_open_file(const std::string& l
   std::string path = fs::read_symlink(link, error);
   struct statx status {};
   if (!is_job_file(path) || !read_cached_status(link, 0, status) || !check_file_reachable(path, status)) {
-    errno = ENOENT;
     return std::nullopt;
   }
   const std::scoped_lock lock(state_.mutex);
@@ -108,32 +82,29 @@ std::optional<ObservedFile> FileCallHandler::find_open_file(const std::string& l
                       status.stx_nlink};
 }
 
-std::optional<ObservedFile> FileCallHandler::find_file(const PathArgument& path, bool follows_link) {
-  const FileDescriptor directory(::open(path.directory.c_str(), O_PATH | O_CLOEXEC));
+std::optional<ObservedFile> FileCallHandler::find_file(const PathArgument& path, bool follows_link,
+                                                       bool* is_process_link) {
   // Another task may replace the file before its path has been read.
   FileDescriptor previous_file;
-  while (FileDescriptor file = open_path(directory, path.name, follows_link ? 0 : O_NOFOLLOW)) {
-    if (previous_file && read_file_identity(file.get()) == read_file_identity(previous_file.get())) {
-      errno = ENOENT;
+  ResolvedPath resolved;
+  while ((resolved = resolve_caller_path(caller_id_, path, follows_link)).file) {
+    if (is_process_link != nullptr) {
+      *is_process_link = resolved.is_process_link;
+    }
+    if (previous_file && read_file_identity(resolved.file.get()) == read_file_identity(previous_file.get())) {
       return std::nullopt;
     }
-    if (std::optional<ObservedFile> found = find_open_file(get_own_link(file))) {
+    if (std::optional<ObservedFile> found = find_open_file(get_own_link(resolved.file))) {
       return found;
     }
-    previous_file = std::move(file);
+    previous_file = std::move(resolved.file);
   }
-  if (errno != ENOENT) {
-    return std::nullopt;
-  }
-  const fs::path name = path.name.substr(0, path.name.find_last_not_of('/') + 1);
-  const FileDescriptor parent = open_path(directory, name.parent_path() / ".", O_DIRECTORY);
   std::error_code error;
-  const fs::path parent_path = fs::read_symlink(get_own_link(parent), error);
-  std::string absent_path = parent_path / name.filename();
+  const fs::path parent_path = fs::read_symlink(get_own_link(resolved.parent), error);
+  std::string absent_path = parent_path / resolved.name;
   struct statx status {};
-  const bool is_valid = is_job_file(absent_path) && read_cached_status(get_own_link(parent), 0, status) &&
+  const bool is_valid = is_job_file(absent_path) && read_cached_status(get_own_link(resolved.parent), 0, status) &&
                         check_file_reachable(parent_path, status);
-  errno = ENOENT;
   return is_valid ? std::optional(ObservedFile{std::move(absent_path)}) : std::nullopt;
 }
 
@@ -181,10 +152,11 @@ void FileCallHandler::handle_creation(const FileCall& call) {
   if (!file || file->mode != 0) {
     return;
   }
+  const bool follows_link = (call.flags & AT_SYMLINK_FOLLOW) != 0;
   if (const std::optional<FileChange> change =
           is_link ? describe_link(call, file->path)
                   : FileChange{.identity = compute_entry_identity(call.type, call.link_target)}) {
-    if (const std::optional<ObservedFile> source = is_link ? find_file(call.path, false) : std::nullopt) {
+    if (const std::optional<ObservedFile> source = is_link ? find_file(call.path, follows_link) : std::nullopt) {
       log_change(*source, {.flags = 0});
     }
     log_change(*file, *change);
@@ -227,16 +199,10 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
     }
     return {};
   }
-  std::optional<ObservedFile> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0);
-  if (!file && errno == ELOOP) {
+  bool is_process_link = false;
+  std::optional<ObservedFile> file = find_file(call.path, (call.flags & O_NOFOLLOW) == 0, &is_process_link);
+  if (is_process_link) {
     report_condition(FileEventKind::kOpened);
-    if (const std::optional<std::string> descriptor = find_named_descriptor(call.path.name)) {
-      const std::optional<ObservedFile> opened =
-          find_open_file(fmt::format("/proc/{}/fd/{}", call.thread_id, *descriptor));
-      if (opened && S_ISREG(opened->mode)) {
-        log_open(call.flags, *opened);
-      }
-    }
     const std::scoped_lock lock(state_.mutex);
     state_.output_opener_ids.insert(call.thread_id);
   }

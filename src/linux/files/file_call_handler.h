@@ -33,8 +33,8 @@ class FileCallHandler {
   void start_log_writeback();
 
  private:
-  /// Each returns nothing if the path is invalid, or is no file of a job. Then errno is ELOOP for a link in /proc.
-  std::optional<ObservedFile> find_file(const PathArgument& path, bool follows_link);
+  /// Each returns nothing if the path is invalid, or is no file of a job. `is_process_link` is as in ResolvedPath.
+  std::optional<ObservedFile> find_file(const PathArgument& path, bool follows_link, bool* is_process_link = nullptr);
   std::optional<ObservedFile> find_open_file(const std::string& link);
   /// Whether the node finds the file with `status` at `path`. It may not if the caller has its own mounts or root.
   bool check_file_reachable(const std::string& path, const struct statx& status);
