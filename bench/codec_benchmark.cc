@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 
@@ -25,12 +26,16 @@ double measure_seconds(Action action) {
 void report_rates(std::string_view name, const Buffer& pages) {
   for (const CompressionEffort effort : {CompressionEffort::kFast, CompressionEffort::kThorough}) {
     size_t stored_size = 0;
+    std::optional<double> stored_fraction;
     double compression_seconds = 0;
     double decompression_seconds = 0;
     for (size_t offset = 0; offset < pages.size(); offset += kStripeSize) {
       const Buffer stripe = pages.slice(offset, std::min(kStripeSize, pages.size() - offset));
       std::optional<Buffer> blocks;
-      compression_seconds += measure_seconds([&] { blocks = compress_stripe(stripe, effort); });
+      compression_seconds += measure_seconds([&] { blocks = compress_stripe(stripe, effort, stored_fraction); });
+      // The moving average of StripeCompressor.
+      const double fraction = static_cast<double>(blocks.value_or(stripe).size()) / static_cast<double>(stripe.size());
+      stored_fraction = std::lerp(stored_fraction.value_or(1), fraction, 0.25);
       stored_size += blocks.value_or(stripe).size();
       if (blocks && !blocks->empty()) {
         const UnitTable table = *UnitTable::parse(blocks->span(), blocks->size() / kPageSize);

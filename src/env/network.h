@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/duration.h"
@@ -31,6 +32,9 @@ inline constexpr std::array kPageLanes{Lane::kEvenPages, Lane::kOddPages};
 struct Packet {
   Buffer header;
   Buffer payload;
+  /// Empty, or the CRC32C with seed 0 of each page of a received `payload`. A network may compute them while it has the
+  /// bytes in the processor's cache, which takes a seventh of the time of a later pass. They are never sent.
+  std::vector<uint32_t> page_checksums;
 };
 
 /// The limit on the size of a header, and on the size of a payload.

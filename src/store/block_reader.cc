@@ -51,14 +51,18 @@ Future<Buffer> BlockReader::read_blocks(wire::Location first, uint32_t block_cou
   if (blocks) {
     co_return std::move(blocks);
   }
+  const bool is_whole_stripe = block_count == first.stripe_page_count();
   blocks = co_await read_from_writer(first, block_count).as_result();
-  if (!blocks) {
-    blocks = co_await reader_.read_pages(first, block_count).as_result();
+  if (blocks) {
+    cache_->add_stripe(first, *blocks,
+                       is_whole_stripe ? StripeCache::Admission::kPinned : StripeCache::Admission::kNone);
+    co_return std::move(blocks);
   }
-  if (blocks && block_count == first.stripe_page_count()) {
-    cache_->add_stripe(first, *blocks, StripeCache::Admission::kPinned);
+  if (!is_whole_stripe) {
+    co_return co_await reader_.read_pages(first, block_count);
   }
-  co_return std::move(blocks);
+  StripeParts parts = co_await reader_.read_parts(first, block_count);
+  co_return co_await cache_->add_loaded_stripe(first, std::move(parts));
 }
 
 }  // namespace floe::store

@@ -21,6 +21,10 @@ constexpr size_t kThoroughTrialPeriod = 32;
 constexpr size_t kFastTrialPeriod = 128;
 /// After each incompressible unit in a row, twice as many are stored raw without an attempt, up to this many.
 constexpr size_t kMaxSkippedUnitCount = 15;
+/// If recent stripes were stored at this fraction of their size, an incompressible first unit skips half of the stripe.
+constexpr double kMinIncompressibleFraction = 0.995;
+/// The first output buffer has this many times the expected size.
+constexpr double kOutputMargin = 1.4;
 
 struct TablePrefix {
   uint32_t magic = kMagic;
@@ -49,17 +53,42 @@ void gather_pages(const std::byte* unit, uint8_t mask, std::byte* output) {
   }
 }
 
-/// Encodes the successive units of one stripe. It neither copies nor checksums raw units, so that an incompressible
-/// stripe costs only a few attempts.
+/// Encodes the successive units of one stripe at their final offsets. It leaves a gap for a raw unit, which it neither
+/// copies nor checksums, so that an incompressible stripe costs only a few attempts.
 class UnitEncoder {
  public:
-  UnitEncoder(CompressionEffort effort, size_t stripe_size)
-      : effort_(effort), output_(Buffer::allocate_aligned(stripe_size)) {}
+  UnitEncoder(CompressionEffort effort, size_t stripe_size, std::optional<double> expected_fraction)
+      : effort_(effort),
+        output_size_(get_table_size(divide_rounding_up(stripe_size, kUnitSize))),
+        max_output_size_(stripe_size + kPageSize),
+        expected_output_size_(static_cast<size_t>(expected_fraction.value_or(1) * static_cast<double>(stripe_size))),
+        is_incompressible_(expected_fraction >= kMinIncompressibleFraction) {}
 
-  /// The concatenation of the units that are not raw.
-  const std::byte* get_output() const { return output_.data(); }
+  /// Includes the table.
+  size_t get_output_size() const { return output_size_; }
+
+  /// Returns the blocks of the output, in which the table, the gaps and the padding are uninitialized.
+  Buffer take_blocks() {
+    const size_t size = count_pages(output_size_) * kPageSize;
+    if (size > output_.size() || 2 * size < output_.size()) {
+      reallocate_output(size);
+    }
+    return output_.slice(0, size);
+  }
 
   Entry add_unit(std::span<const std::byte> unit) {
+    const Entry entry = encode_next_unit(unit);
+    output_size_ += entry.size;
+    return entry;
+  }
+
+ private:
+  void reallocate_output(size_t size) {
+    const Buffer previous = std::exchange(output_, Buffer::allocate_aligned(size));
+    std::copy_n(previous.data(), std::min(output_size_, previous.size()), output_.data());
+  }
+
+  Entry encode_next_unit(std::span<const std::byte> unit) {
     Entry entry{.nonzero_pages = find_nonzero_pages(unit)};
     entry.size = static_cast<uint16_t>(std::popcount(entry.nonzero_pages) * kPageSize);
     if (entry.size == 0 || effort_ == CompressionEffort::kZeroPagesOnly) {
@@ -73,6 +102,10 @@ class UnitEncoder {
       gather_pages(unit.data(), entry.nonzero_pages, gathered_.data());
       unit = gathered_.span().first(entry.size);
     }
+    if (const size_t size = output_size_ + entry.size; size > output_.size()) {
+      const auto expected_size = static_cast<size_t>(kOutputMargin * static_cast<double>(expected_output_size_));
+      reallocate_output(output_.empty() ? std::min(size + expected_size, max_output_size_) : max_output_size_);
+    }
     bool is_trial =
         attempt_count_++ % (effort_ == CompressionEffort::kThorough ? kThoroughTrialPeriod : kFastTrialPeriod) == 0;
     for (const UnitEncoding encoding : kEncodings) {
@@ -84,16 +117,16 @@ class UnitEncoder {
     }
     if (entry.encoding == UnitEncoding::kRaw) {
       remaining_skip_count_ = std::exchange(next_skip_count_, std::min(2 * next_skip_count_ + 1, kMaxSkippedUnitCount));
+      remaining_skip_count_ = is_incompressible_ ? max_output_size_ / kUnitSize / 2 : remaining_skip_count_;
       return entry;
     }
     preferred_encoding_ = is_trial ? entry.encoding : preferred_encoding_;
     next_skip_count_ = 0;
-    output_size_ += entry.size;
+    is_incompressible_ = false;
     entry.checksum = compute_crc32c(unit, 0);
     return entry;
   }
 
- private:
   /// Replaces the encoding of `entry` if `encoding` is smaller by enough to repay the decoding.
   void try_encoding(UnitEncoding encoding, std::span<const std::byte> pages, Entry& entry) {
     const std::span destination = output_.span().subspan(output_size_, pages.size());
@@ -110,10 +143,14 @@ class UnitEncoder {
   }
 
   const CompressionEffort effort_;
-  const Buffer output_;
+  size_t output_size_;
+  const size_t max_output_size_;
+  const size_t expected_output_size_;
+  /// Whether recent stripes were, and all units so far.
+  bool is_incompressible_;
+  Buffer output_;
   const Buffer gathered_ = Buffer::allocate(kUnitSize);
   const Buffer candidate_ = Buffer::allocate(kUnitSize);
-  size_t output_size_ = 0;
   UnitEncoding preferred_encoding_ = kEncodings.front();
   size_t attempt_count_ = 0;
   size_t remaining_skip_count_ = 0;
@@ -122,33 +159,26 @@ class UnitEncoder {
 
 }  // namespace
 
-std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort) {
+std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort,
+                                      std::optional<double> expected_fraction) {
   const TablePrefix prefix{.page_count = static_cast<uint32_t>(pages.size() / kPageSize)};
-  UnitEncoder encoder(effort, pages.size());
+  UnitEncoder encoder(effort, pages.size(), expected_fraction);
   std::vector<Entry> entries;
-  size_t data_size = 0;
   for (size_t offset = 0; offset < pages.size(); offset += kUnitSize) {
     entries.push_back(encoder.add_unit(pages.span().subspan(offset, std::min(kUnitSize, pages.size() - offset))));
-    data_size += entries.back().size;
   }
-  if (data_size == 0) {
+  if (encoder.get_output_size() == get_table_size(entries.size())) {
     return Buffer();
   }
-  const uint64_t block_count = count_pages(get_table_size(entries.size()) + data_size);
-  if (compute_density(block_count, prefix.page_count) >= kDensityScale) {
+  if (compute_density(count_pages(encoder.get_output_size()), prefix.page_count) >= kDensityScale) {
     return std::nullopt;
   }
-  Buffer blocks = Buffer::allocate_aligned(block_count * kPageSize);
+  Buffer blocks = encoder.take_blocks();
   std::byte* output = blocks.data() + get_table_size(entries.size());
-  const std::byte* encoded = encoder.get_output();
   for (size_t index = 0; index < entries.size(); output += entries[index++].size) {
-    Entry& entry = entries[index];
-    if (entry.encoding == UnitEncoding::kRaw) {
+    if (Entry& entry = entries[index]; entry.encoding == UnitEncoding::kRaw) {
       gather_pages(pages.data() + index * kUnitSize, entry.nonzero_pages, output);
       entry.checksum = compute_crc32c({output, entry.size}, 0);
-    } else {
-      std::memcpy(output, encoded, entry.size);
-      encoded += entry.size;
     }
   }
   std::fill(output, blocks.data() + blocks.size(), std::byte{0});

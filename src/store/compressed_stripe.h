@@ -11,8 +11,12 @@
 namespace floe::store {
 
 /// Returns the blocks that store `pages`, or no block if all are zero. Returns nothing if compression saves less than
-/// 1/kDensityScale of them.
-std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort);
+/// 1/kDensityScale of them. The result occupies at most about twice its size.
+///
+/// `expected_fraction` is the stored size of recent stripes over their raw size. If it is about right, the result needs
+/// no copy, or incompressible pages need fewer attempts.
+std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort,
+                                      std::optional<double> expected_fraction = std::nullopt);
 
 /// The table in the first block of a compressed stripe.
 class UnitTable {

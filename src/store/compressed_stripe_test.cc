@@ -65,6 +65,23 @@ TEST(CompressedStripeTest, AnyRunOfMixedPagesDecodesExactly) {
   EXPECT_GT(compressed_count, 200);
 }
 
+TEST(CompressedStripeTest, AnyExpectedFractionYieldsTheSameBlocks) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const Buffer pages = make_mixed_pages(300, seed);
+    const Buffer expected = compress_stripe(pages, CompressionEffort::kFast).value();
+    for (const double fraction : {0.0, 0.05, 0.3, 0.9}) {
+      EXPECT_TRUE(compress_stripe(pages, CompressionEffort::kFast, fraction)->as_text() == expected.as_text());
+    }
+  }
+}
+
+TEST(CompressedStripeTest, CompressionResumesWithinHalfAStripeAfterIncompressibleStripes) {
+  const Buffer pages = make_pages(512, PageKind::kCounters);
+  EXPECT_LT(100 * compress_stripe(pages, CompressionEffort::kFast, 1)->size(), pages.size());
+  fill_pages(pages.span().first(kUnitPageCount * kPageSize), PageKind::kRandom, 0);
+  EXPECT_LT(compress_stripe(pages, CompressionEffort::kFast, 1).value_or(pages).size(), pages.size() * 6 / 10);
+}
+
 TEST(CompressedStripeTest, EachKindOfDataShrinks) {
   using enum PageKind;
   for (const CompressionEffort effort : {CompressionEffort::kFast, CompressionEffort::kThorough}) {

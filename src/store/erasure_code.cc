@@ -4,14 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 namespace floe::store {
 namespace {
 
 /// Row-major, with one column for each data fragment.
 using Matrix = std::array<uint8_t, kMaxStripeWidth * kMaxDataCount>;
-
-constexpr size_t kTableSizePerCoefficient = 32;
 
 /// Returns the matrix that maps `inputs` to the fragments in `output_indexes`.
 Matrix make_transform(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes) {
@@ -48,30 +47,70 @@ std::vector<CodedBytes> split_stripe(const StripeShape& shape, const Buffer& pag
   return fragments;
 }
 
+BlockCoder::BlockCoder(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes) : inputs_(inputs) {
+  if (!output_indexes.empty()) {
+    FLOE_CHECK(!inputs.empty() && inputs.size() <= kMaxDataCount && output_indexes.size() <= kMaxParityCount);
+    ec_init_tables(static_cast<int>(inputs.size()), static_cast<int>(output_indexes.size()),
+                   make_transform(inputs, output_indexes).data(), tables_.data());
+  }
+}
+
+void BlockCoder::compute_blocks(size_t block_index, std::span<std::byte* const> outputs) {
+  if (outputs.empty()) {
+    return;
+  }
+  static std::array<std::byte, kPageSize>
+      zero_block{};  // ISA-L declares its inputs mutable but does not write to them.
+  const size_t offset = block_index * kPageSize;
+  std::array<uint8_t*, kMaxDataCount> input_pointers{};
+  std::ranges::transform(inputs_, input_pointers.begin(), [offset](const CodedBytes& input) {
+    return reinterpret_cast<uint8_t*>(offset < input.bytes.size() ? input.bytes.data() + offset : zero_block.data());
+  });
+  std::array<uint8_t*, kMaxParityCount> output_pointers{};
+  std::ranges::transform(outputs, output_pointers.begin(),
+                         [](std::byte* output) { return reinterpret_cast<uint8_t*>(output); });
+  ec_encode_data(kPageSize, static_cast<int>(inputs_.size()), static_cast<int>(outputs.size()), tables_.data(),
+                 input_pointers.data(), output_pointers.data());
+}
+
+std::vector<Blocks> encode_stripe(const wire::Location& stripe, const StripeShape& shape, const Buffer& pages) {
+  const std::vector<CodedBytes> data = split_stripe(shape, pages);
+  const uint32_t block_count = shape.get_full_block_count();
+  std::vector<Blocks> fragments(shape.get_width());
+  for (uint32_t index = 0; index < fragments.size(); ++index) {
+    fragments[index].bytes =
+        index < data.size() ? data[index].bytes : Buffer::allocate_aligned(block_count * kPageSize);
+    fragments[index].checksums.resize(shape.get_block_count(index));
+  }
+  std::vector<uint32_t> parity_indexes(shape.parity_count);
+  std::iota(parity_indexes.begin(), parity_indexes.end(), shape.data_count);
+  BlockCoder coder(data, parity_indexes);
+  std::vector<std::byte*> parity_blocks(shape.parity_count);
+  for (uint32_t block = 0; block < block_count; ++block) {
+    const auto get_block = [&](uint32_t index) { return fragments[index].bytes.data() + block * kPageSize; };
+    std::ranges::transform(parity_indexes, parity_blocks.begin(), get_block);
+    coder.compute_blocks(block, parity_blocks);
+    for (uint32_t index = 0; index < fragments.size(); ++index) {
+      if (std::vector<uint32_t>& checksums = fragments[index].checksums; block < checksums.size()) {
+        checksums[block] =
+            compute_block_checksum(make_fragment_id(stripe, shape.data_count, index), block, get_block(index));
+      }
+    }
+  }
+  return fragments;
+}
+
 std::vector<Buffer> compute_fragments(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes,
                                       size_t size) {
-  if (output_indexes.empty()) {
-    return {};
-  }
-  FLOE_CHECK(!inputs.empty() && inputs.size() <= kMaxDataCount && output_indexes.size() <= kMaxParityCount);
-  std::array<Buffer, kMaxDataCount> sources;
-  std::array<uint8_t*, kMaxDataCount> source_pointers{};
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    sources[index] = extend_with_zeros(inputs[index].bytes, size);
-    source_pointers[index] = reinterpret_cast<uint8_t*>(sources[index].data());
-  }
   std::vector<Buffer> outputs(output_indexes.size());
-  std::array<uint8_t*, kMaxParityCount> output_pointers{};
-  for (size_t index = 0; index < outputs.size(); ++index) {
-    outputs[index] = Buffer::allocate_aligned(size);
-    output_pointers[index] = reinterpret_cast<uint8_t*>(outputs[index].data());
+  std::ranges::generate(outputs, [size] { return Buffer::allocate_aligned(size); });
+  BlockCoder coder(inputs, output_indexes);
+  std::vector<std::byte*> blocks(outputs.size());
+  for (size_t block = 0; block < size / kPageSize; ++block) {
+    std::ranges::transform(outputs, blocks.begin(),
+                           [block](const Buffer& output) { return output.data() + block * kPageSize; });
+    coder.compute_blocks(block, blocks);
   }
-  const auto input_count = static_cast<int>(inputs.size());
-  const auto output_count = static_cast<int>(outputs.size());
-  std::array<uint8_t, kTableSizePerCoefficient * kMaxDataCount * kMaxParityCount> tables{};
-  ec_init_tables(input_count, output_count, make_transform(inputs, output_indexes).data(), tables.data());
-  ec_encode_data(static_cast<int>(size), input_count, output_count, tables.data(), source_pointers.data(),
-                 output_pointers.data());
   return outputs;
 }
 

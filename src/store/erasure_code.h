@@ -2,6 +2,7 @@
 // its index, so adding a parity fragment changes no other fragment.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -20,8 +21,27 @@ struct CodedBytes {
 /// Returns the data fragments of `pages`, which are slices of it.
 std::vector<CodedBytes> split_stripe(const StripeShape& shape, const Buffer& pages);
 
-/// Returns `size` bytes of each fragment in `output_indexes`, given as many distinct `inputs` as the stripe has data
-/// fragments. This both encodes and decodes.
+/// Computes fragments from others, which both encodes and decodes. It takes one block at a time, so that the caller
+/// can checksum or copy those blocks while they are in the processor's cache.
+class BlockCoder {
+ public:
+  /// `inputs` are as many distinct fragments as the stripe has data fragments, and outlive the coder.
+  BlockCoder(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes);
+
+  /// `block_index` counts from the start of the inputs. `outputs` has a block for each of `output_indexes`.
+  void compute_blocks(size_t block_index, std::span<std::byte* const> outputs);
+
+ private:
+  static constexpr size_t kTableSizePerCoefficient = 32;
+
+  std::span<const CodedBytes> inputs_;
+  std::array<uint8_t, kTableSizePerCoefficient * kMaxDataCount * kMaxParityCount> tables_{};
+};
+
+/// Returns all fragments of `stripe`, which has `shape` and the blocks `pages`. The data fragments are slices of those.
+std::vector<Blocks> encode_stripe(const wire::Location& stripe, const StripeShape& shape, const Buffer& pages);
+
+/// Returns `size` bytes of each fragment in `output_indexes`. See BlockCoder.
 std::vector<Buffer> compute_fragments(std::span<const CodedBytes> inputs, std::span<const uint32_t> output_indexes,
                                       size_t size);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "store/simulated_cluster.h"
+#include "store/stripe_parts.h"
 
 namespace floe::store {
 namespace {
@@ -27,6 +28,57 @@ TEST(ErasureCodeTest, AnyTwoFragmentsAreRecoveredInEveryShape) {
       }
     }
   }
+}
+
+TEST(ErasureCodeTest, OnePassYieldsTheParityAndTheChecksumsOfEveryFragment) {
+  const wire::Location stripe(7, 0x3ff, 23, 0);
+  const Buffer pages = make_random_bytes(23 * kPageSize, 1);
+  for (uint32_t width = 1; width <= kMaxStripeWidth; ++width) {
+    const StripeShape shape = StripeShape::fit(23, width);
+    const std::vector<Blocks> fragments = encode_stripe(stripe, shape, pages);
+    ASSERT_EQ(fragments.size(), shape.get_width());
+    for (uint32_t index = 0; index < fragments.size(); ++index) {
+      const wire::FragmentId id = make_fragment_id(stripe, shape.data_count, index);
+      EXPECT_TRUE(verify_blocks(id, get_all_blocks(id), fragments[index]));
+      EXPECT_TRUE(fragments[index].bytes.as_text() ==
+                  compute_fragments(split_stripe(shape, pages), std::array{index}, fragments[index].bytes.size())
+                      .front()
+                      .as_text());
+    }
+  }
+}
+
+TEST(ErasureCodeTest, PartsWithDifferentRangesAreDecodedAndConcatenated) {
+  const StripeShape shape = StripeShape::fit(23, 6);  // The data fragments have 6, 6, 6 and 5 blocks.
+  const Buffer pages = make_random_bytes(23 * kPageSize, 1);
+  const std::vector<Blocks> fragments = encode_stripe({7, 0x3f, 23, 0}, shape, pages);
+  std::vector<CodedBytes> inputs;
+  for (const uint32_t index : {5, 0, 4, 2}) {
+    inputs.push_back({index, fragments[index].bytes.slice(kPageSize, 5 * kPageSize)});
+  }
+  const StripeParts parts({{1, {4, 2}}, {2, {0, 6}, fragments[2].bytes}, {3, {1, 2}}}, inputs, {1, 5});
+  const Buffer expected = concatenate_buffers(
+      std::array{pages.slice(10 * kPageSize, 8 * kPageSize), pages.slice(19 * kPageSize, 2 * kPageSize)});
+  const Buffer blocks = Buffer::allocate(parts.get_size());
+  std::vector<uint32_t> checksums(10);
+  parts.copy_blocks(blocks.data(), checksums);
+  EXPECT_TRUE(blocks.as_text() == expected.as_text());
+  for (size_t block = 0; block < checksums.size(); ++block) {
+    EXPECT_EQ(checksums[block], compute_crc32c(expected.span().subspan(block * kPageSize, kPageSize), UINT32_MAX));
+  }
+}
+
+TEST(ErasureCodeTest, PageChecksumsOfAPacketDetectCorruptAndMisplacedBlocks) {
+  const wire::FragmentId id = make_fragment_id({7, 0x3ff, 16, 0}, 8, 0);
+  const Blocks blocks = add_checksums(id, make_random_bytes(2 * kPageSize, 1));
+  const auto list_page_checksums = [&blocks] {
+    return std::array{compute_crc32c(blocks.bytes.span().first(kPageSize), 0),
+                      compute_crc32c(blocks.bytes.span().last(kPageSize), 0)};
+  };
+  EXPECT_TRUE(verify_blocks(id, {0, 2}, blocks, list_page_checksums()));
+  EXPECT_FALSE(verify_blocks(id, {1, 2}, blocks, list_page_checksums()));
+  blocks.bytes.span().back() ^= std::byte{1};
+  EXPECT_FALSE(verify_blocks(id, {0, 2}, blocks, list_page_checksums()));
 }
 
 TEST(ErasureCodeTest, ChecksumsAreBoundToTheStripeAndThePosition) {

@@ -1,17 +1,32 @@
 #include "store/fragment.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
+#include <array>
 
 #include "base/hash.h"
 
 namespace floe::store {
 namespace {
 
-uint32_t compute_block_checksum(const wire::FragmentId& id, uint32_t block_index, const std::byte* block) {
+uint32_t make_block_seed(const wire::FragmentId& id, uint32_t block_index) {
   const uint64_t position = (uint64_t{id.data_count()} << 40) | (uint64_t{id.index()} << 32) | block_index;
-  return compute_crc32c({block, kPageSize}, static_cast<uint32_t>(mix_bits(mix_bits(id.stripe().stripe()) ^ position)));
+  return static_cast<uint32_t>(mix_bits(mix_bits(id.stripe().stripe()) ^ position));
+}
+
+/// Returns the CRC32C with `seed` of the page whose CRC32C with seed 0 is `checksum`.
+uint32_t apply_checksum_seed(uint32_t checksum, uint32_t seed) {
+  static const auto term_by_bit = [] {
+    constexpr std::array<std::byte, kPageSize> kZeroPage{};
+    std::array<uint32_t, 32> terms{};
+    for (size_t bit = 0; bit < terms.size(); ++bit) {
+      terms[bit] = compute_crc32c(kZeroPage, uint32_t{1} << bit);
+    }
+    return terms;
+  }();
+  for (size_t bit = 0; bit < term_by_bit.size(); ++bit) {
+    checksum ^= term_by_bit[bit] & (0 - (seed >> bit & 1));
+  }
+  return checksum;
 }
 
 }  // namespace
@@ -56,10 +71,8 @@ BlockRange get_all_blocks(const wire::FragmentId& id) {
   return {0, StripeShape{id.stripe().stripe_page_count(), id.data_count()}.get_block_count(id.index())};
 }
 
-uint32_t compute_crc32c(std::span<const std::byte> bytes, uint32_t seed) {
-  // ISA-L declares its input mutable but does not write to it.
-  return crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data())),
-                     static_cast<int>(bytes.size()), seed);
+uint32_t compute_block_checksum(const wire::FragmentId& id, uint32_t block_index, const std::byte* block) {
+  return compute_crc32c({block, kPageSize}, make_block_seed(id, block_index));
 }
 
 Blocks add_checksums(const wire::FragmentId& id, Buffer bytes) {
@@ -70,14 +83,18 @@ Blocks add_checksums(const wire::FragmentId& id, Buffer bytes) {
   return {std::move(bytes), std::move(checksums)};
 }
 
-Result<> verify_blocks(const wire::FragmentId& id, BlockRange range, const Blocks& blocks) {
+Result<> verify_blocks(const wire::FragmentId& id, BlockRange range, const Blocks& blocks,
+                       std::span<const uint32_t> page_checksums) {
   if (blocks.bytes.size() != range.count * kPageSize || blocks.checksums.size() != range.count) {
     return make_error(ErrorCode::kDataLoss, "{} is truncated: {} bytes and {} checksums for {} blocks",
                       describe_fragment(id), blocks.bytes.size(), blocks.checksums.size(), range.count);
   }
   for (uint32_t block = 0; block < range.count; ++block) {
-    if (compute_block_checksum(id, range.first + block, blocks.bytes.data() + block * kPageSize) !=
-        blocks.checksums[block]) {
+    const uint32_t seed = make_block_seed(id, range.first + block);
+    const uint32_t checksum = page_checksums.size() == range.count
+                                  ? apply_checksum_seed(page_checksums[block], seed)
+                                  : compute_crc32c(blocks.bytes.span().subspan(block * kPageSize, kPageSize), seed);
+    if (checksum != blocks.checksums[block]) {
       return make_error(ErrorCode::kDataLoss, "{} is corrupt: block {} does not match its checksum",
                         describe_fragment(id), range.first + block);
     }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/crc32c.h"
 #include "base/pages.h"
 #include "base/result.h"
 #include "store/location.h"
@@ -68,11 +69,13 @@ Result<> validate_fragment_id(const wire::FragmentId& id);
 /// `id` is valid.
 BlockRange get_all_blocks(const wire::FragmentId& id);
 
-uint32_t compute_crc32c(std::span<const std::byte> bytes, uint32_t seed);
-/// Adds the checksums to the whole fragment `bytes`. Each is seeded with `id` and the block's index, so that a
-/// misplaced block fails its check.
+/// Each checksum is seeded with `id` and the block's index, so that a misplaced block fails its check.
+uint32_t compute_block_checksum(const wire::FragmentId& id, uint32_t block_index, const std::byte* block);
+/// Adds the checksums to the whole fragment `bytes`.
 Blocks add_checksums(const wire::FragmentId& id, Buffer bytes);
-/// Fails with kDataLoss unless `blocks` is exactly `range` of the fragment.
-Result<> verify_blocks(const wire::FragmentId& id, BlockRange range, const Blocks& blocks);
+/// Fails with kDataLoss unless `blocks` is exactly `range` of the fragment. If `page_checksums` is not empty, it is
+/// that of the Packet with the bytes, which are then not read.
+Result<> verify_blocks(const wire::FragmentId& id, BlockRange range, const Blocks& blocks,
+                       std::span<const uint32_t> page_checksums = {});
 
 }  // namespace floe::store

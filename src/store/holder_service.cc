@@ -70,8 +70,11 @@ Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire:
   const uint64_t layout_version = request.message.layout_version;
   Blocks blocks{std::move(request.payload), std::move(request.message.checksums)};
   co_await validate_fragment_id(id);
-  auto verify = [id, blocks] { return verify_blocks(id, get_all_blocks(id), blocks); };
-  co_await compute_.run_if_large<Ok>(blocks.bytes.size(), std::move(verify));
+  const size_t unchecked_size = request.page_checksums.empty() ? blocks.bytes.size() : 0;
+  auto verify = [id, blocks, page_checksums = std::move(request.page_checksums)] {
+    return verify_blocks(id, get_all_blocks(id), blocks, page_checksums);
+  };
+  co_await compute_.run_if_large<Ok>(unchecked_size, std::move(verify));
   co_await check_layout(id.stripe(), layout_version);
 
   const NodeId writer = get_writer(id.stripe().stripe());

@@ -41,11 +41,10 @@ Buffer make_zeros(uint64_t size) {
 /// bytes.
 double time_encoding(const Clock& clock, uint64_t size) {
   const StripeShape shape = StripeShape::fit(size / kPageSize, kMaxDataCount + kMaxParityCount);
-  const std::array parity_indexes{shape.data_count, shape.data_count + 1};
   const TimePoint start = clock.now();
-  const Blocks blocks = add_checksums({}, Buffer::copy_from(make_zeros(shape.page_count * kPageSize).span()));
-  compute_fragments(split_stripe(shape, blocks.bytes), parity_indexes, shape.get_full_block_count() * kPageSize);
-  return to_seconds(clock.now() - start) / static_cast<double>(blocks.bytes.size());
+  const Buffer pages = Buffer::copy_from(make_zeros(shape.page_count * kPageSize).span());
+  encode_stripe({}, shape, pages);
+  return to_seconds(clock.now() - start) / static_cast<double>(pages.size());
 }
 
 }  // namespace

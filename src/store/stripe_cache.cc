@@ -1,10 +1,7 @@
 #include "store/stripe_cache.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/background_destruction.h"
 #include "base/probe.h"
@@ -16,14 +13,16 @@ constexpr uint64_t kMaxArenaSize = uint64_t{32} << 20;
 constexpr uint64_t kMinArenaCount = 8;
 constexpr uint64_t kMaxBacklogSize = uint64_t{128} << 20;
 
-/// Copies the whole blocks of `source`, and returns the checksums of the copies.
-std::vector<uint32_t> copy_with_checksums(std::span<const std::byte> source, std::byte* destination) {
-  std::vector<uint32_t> checksums(source.size() / kPageSize);
-  for (size_t index = 0; index < checksums.size(); ++index, destination += kPageSize) {
-    std::memcpy(destination, source.data() + index * kPageSize, kPageSize);
-    checksums[index] = crc32_iscsi(reinterpret_cast<unsigned char*>(destination), kPageSize, UINT32_MAX);
-  }
+std::vector<uint32_t> copy_with_checksums(const store::StripeParts& parts, const Buffer& destination) {
+  std::vector<uint32_t> checksums(destination.size() / kPageSize);
+  parts.copy_blocks(destination.data(), checksums);
   return checksums;
+}
+
+// A write after `allow_discard` would make its page permanent again, and a reader without checksums could see zeros.
+std::shared_ptr<void> make_arena_lease(std::shared_ptr<DiscardableMemory> memory) {
+  void* const address = memory.get();
+  return {address, [memory = std::move(memory)](void* /*pointer*/) { memory->allow_discard(); }};
 }
 
 Error make_uncached_error(const wire::Location& stripe) {
@@ -56,7 +55,7 @@ void StripeCache::pin_stripes(const std::string& group, std::vector<wire::Locati
     }
   }
   for (const ArenaPointer& arena : arenas_) {
-    arena->is_stale = arena->pinned_size == 0 && arena->is_full;
+    arena->is_stale = arena->pinned_size == 0 && !arena->lease;
   }
 }
 
@@ -74,17 +73,18 @@ StripeCache::ArenaPointer StripeCache::evict_arena(std::list<ArenaPointer>::iter
   for (const store::StripeId stripe_id : arena->stripe_ids) {
     entries_.erase(stripe_id);
   }
+  arena->lease = nullptr;
   size_ -= arena->memory->get_bytes().size();
   return arena;
 }
 
 StripeCache::ArenaPointer StripeCache::reserve_arena(size_t size, Admission admission) {
-  if (!arenas_.empty() && !arenas_.back()->is_full) {
+  if (!arenas_.empty() && arenas_.back()->lease) {
     if (arenas_.back()->used_size + size <= arenas_.back()->memory->get_bytes().size()) {
       return arenas_.back();
     }
-    arenas_.back()->is_full = true;
-    allow_discard(arenas_.back()).detach();
+    Function<Result<>()> release = [lease = std::move(arenas_.back()->lease)]() -> Result<> { return Ok{}; };
+    compute_.run_if_large<Ok>(arenas_.back()->used_size, std::move(release)).detach();
   }
   const size_t arena_size =
       std::max(4 * std::bit_ceil(size), std::min(std::bit_floor(capacity_ / kMinArenaCount), kMaxArenaSize));
@@ -103,8 +103,10 @@ StripeCache::ArenaPointer StripeCache::reserve_arena(size_t size, Admission admi
     }
     // Memory that is reused takes no page faults.
     if (const ArenaPointer evicted = evict_arena(victim);
-        !arena && evicted->user_count == 0 && evicted->memory->get_bytes().size() == arena_size) {
-      arena = std::make_shared<Arena>(Arena{.memory = std::move(evicted->memory)});
+        !arena && evicted->memory.use_count() == 1 && evicted->memory->get_bytes().size() == arena_size) {
+      // Unlike `use_count`, the destruction of a copy synchronizes with the threads that have released theirs.
+      arena = std::make_shared<Arena>(Arena{.memory = evicted->memory});
+      evicted->memory = nullptr;
     }
   }
   if (!arena) {
@@ -113,60 +115,51 @@ StripeCache::ArenaPointer StripeCache::reserve_arena(size_t size, Admission admi
   if (arena->memory->get_bytes().empty()) {
     return nullptr;
   }
+  arena->lease = make_arena_lease(arena->memory);
   size_ += arena_size;
   return arenas_.emplace_back(std::move(arena));
 }
 
-void StripeCache::add_stripe(const wire::Location& stripe, Buffer blocks, Admission admission) {
-  if (admission == Admission::kNone || backlog_size_ > kMaxBacklogSize || entries_.contains(stripe.stripe())) {
-    return;
-  }
-  const ArenaPointer arena = reserve_arena(blocks.size(), admission);
+std::optional<Buffer> StripeCache::reserve_entry(const wire::Location& stripe, size_t size, Admission admission) {
+  const ArenaPointer arena = entries_.contains(stripe.stripe()) ? nullptr : reserve_arena(size, admission);
   if (!arena) {
-    return;
+    return std::nullopt;
   }
-  entries_[stripe.stripe()] = {.stripe = stripe, .arena = arena, .offset = arena->used_size};
+  const size_t offset = std::exchange(arena->used_size, arena->used_size + size);
+  entries_[stripe.stripe()] = {.stripe = stripe, .arena = arena, .offset = offset};
   arena->stripe_ids.push_back(stripe.stripe());
-  arena->used_size += blocks.size();
-  arena->pinned_size += admission == Admission::kPinned ? blocks.size() : 0;
-  copy_blocks(stripe.stripe(), std::move(blocks)).detach();
+  arena->pinned_size += admission == Admission::kPinned ? size : 0;
+  return Buffer(arena->lease, arena->memory->get_bytes().subspan(offset, size));
 }
 
-Future<> StripeCache::copy_blocks(store::StripeId stripe_id, Buffer blocks) {
+void StripeCache::add_stripe(const wire::Location& stripe, Buffer blocks, Admission admission) {
+  if (admission == Admission::kNone || backlog_size_ > kMaxBacklogSize) {
+    return;
+  }
+  if (std::optional<Buffer> destination = reserve_entry(stripe, blocks.size(), admission)) {
+    fill_entry(stripe.stripe(), store::StripeParts(std::move(blocks)), *std::move(destination)).detach();
+  }
+}
+
+Future<Buffer> StripeCache::add_loaded_stripe(const wire::Location& stripe, store::StripeParts parts) {
+  std::optional<Buffer> destination = reserve_entry(stripe, parts.get_size(), Admission::kPinned);
+  return destination ? fill_entry(stripe.stripe(), std::move(parts), *std::move(destination))
+                     : std::move(parts).concatenate(compute_);
+}
+
+Future<Buffer> StripeCache::fill_entry(store::StripeId stripe_id, store::StripeParts parts, Buffer destination) {
   using Checksums = std::vector<uint32_t>;
   const ArenaPointer arena = entries_.at(stripe_id).arena;
-  const size_t size = blocks.size();
-  Function<Result<Checksums>()> copy = [memory = arena->memory, offset = entries_.at(stripe_id).offset,
-                                        blocks = std::move(blocks)]() -> Result<Checksums> {
-    return copy_with_checksums(blocks.span(), memory->get_bytes().data() + offset);
+  Function<Result<Checksums>()> copy = [parts = std::move(parts), destination]() -> Result<Checksums> {
+    return copy_with_checksums(parts, destination);
   };
-  backlog_size_ += size;
-  ++arena->user_count;
-  Checksums checksums = co_await compute_.run_if_large<Checksums>(size, std::move(copy));
-  --arena->user_count;
-  backlog_size_ -= size;
+  backlog_size_ += destination.size();
+  Checksums checksums = co_await compute_.run_if_large<Checksums>(destination.size(), std::move(copy));
+  backlog_size_ -= destination.size();
   if (const auto entry = entries_.find(stripe_id); entry != entries_.end() && entry->second.arena == arena) {
     entry->second.checksums = std::make_shared<const Checksums>(std::move(checksums));
   }
-  user_ended_.notify_all();
-  co_return Ok{};
-}
-
-// A later write would make its page permanent again, so the copies must have ended.
-Future<> StripeCache::allow_discard(ArenaPointer arena) {
-  while (arena->user_count > 0) {
-    co_await user_ended_.wait();
-  }
-  if (arena->memory) {
-    Function<Result<>()> advise = [memory = arena->memory]() -> Result<> {
-      memory->allow_discard();
-      return Ok{};
-    };
-    ++arena->user_count;
-    co_await compute_.run_if_large<Ok>(arena->used_size, std::move(advise));
-    --arena->user_count;
-  }
-  co_return Ok{};
+  co_return std::move(destination);
 }
 
 bool StripeCache::has_stripe(const wire::Location& stripe) const {
@@ -185,14 +178,11 @@ Future<Buffer> StripeCache::read_blocks(wire::Location first, uint32_t block_cou
                                      first, block_count]() -> Result<Buffer> {
     const Buffer blocks = Buffer::allocate_aligned(block_count * kPageSize);
     const auto source = memory->get_bytes().subspan(offset + first.page_offset() * kPageSize, blocks.size());
-    const bool is_intact = std::ranges::equal(copy_with_checksums(source, blocks.data()),
+    const bool is_intact = std::ranges::equal(copy_with_checksums(store::StripeParts(Buffer(memory, source)), blocks),
                                               std::span(*checksums).subspan(first.page_offset(), block_count));
     return is_intact ? Result<Buffer>(blocks) : make_uncached_error(first);
   };
-  ++entry.arena->user_count;
   Result<Buffer> blocks = co_await compute_.run_if_large<Buffer>(block_count * kPageSize, std::move(copy)).as_result();
-  --entry.arena->user_count;
-  user_ended_.notify_all();
   if (blocks) {
     count_probe<"store.cached_read">();
   }

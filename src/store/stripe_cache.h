@@ -13,6 +13,7 @@
 #include "env/compute_pool.h"
 #include "store/location.h"
 #include "store/stripe_id.h"
+#include "store/stripe_parts.h"
 
 namespace floe {
 
@@ -42,19 +43,21 @@ class StripeCache : public AsyncScope {
 
   /// `blocks` are all stored blocks of `stripe`. They are copied in the background, or dropped if it is behind.
   void add_stripe(const wire::Location& stripe, Buffer blocks, Admission admission);
+  /// Returns the concatenation of `parts`, which are all stored blocks of `stripe`. If there is room, that is also the
+  /// pinned copy in the cache, whose arena is neither reused nor discarded while the buffer exists.
+  Future<Buffer> add_loaded_stripe(const wire::Location& stripe, store::StripeParts parts);
   bool has_stripe(const wire::Location& stripe) const;
   /// The `page_offset` of `first` is the index of a block. Fails with kNotFound.
   Future<Buffer> read_blocks(wire::Location first, uint32_t block_count);
 
  private:
   struct Arena {
-    /// Shared with the functions on the compute pool. It may be null after the eviction.
+    /// Shared with the leases and the functions on the compute pool. It may be null after the eviction.
     std::shared_ptr<DiscardableMemory> memory;
+    /// Null once the arena is full. The kernel may discard `memory` when the last copy of it is destroyed.
+    std::shared_ptr<void> lease;
     size_t used_size = 0;
     size_t pinned_size = 0;
-    /// The functions on the compute pool that use `memory`.
-    size_t user_count = 0;
-    bool is_full = false;
     /// It had no stripe of the last cut.
     bool is_stale = false;
     std::vector<store::StripeId> stripe_ids;
@@ -72,19 +75,19 @@ class StripeCache : public AsyncScope {
   ArenaPointer reserve_arena(size_t size, Admission admission);
   std::list<ArenaPointer>::iterator select_victim();
   ArenaPointer evict_arena(std::list<ArenaPointer>::iterator position);
-  Future<> copy_blocks(store::StripeId stripe_id, Buffer blocks);
-  Future<> allow_discard(ArenaPointer arena);
+  /// Adds an entry without checksums, and returns its memory, with a lease. Returns nothing if there is no room.
+  std::optional<Buffer> reserve_entry(const wire::Location& stripe, size_t size, Admission admission);
+  Future<Buffer> fill_entry(store::StripeId stripe_id, store::StripeParts parts, Buffer destination);
 
   ComputePool& compute_;
   uint64_t capacity_ = 0;
   uint64_t size_ = 0;
-  /// The bytes that `add_stripe` has yet to copy.
+  /// The bytes that `fill_entry` has yet to copy.
   uint64_t backlog_size_ = 0;
   /// The oldest is first.
   std::list<ArenaPointer> arenas_;
   absl::flat_hash_map<store::StripeId, Entry> entries_;
   std::map<std::string, std::vector<wire::Location>> pinned_stripes_by_group_;
-  Condition user_ended_;
 };
 
 }  // namespace floe

@@ -93,6 +93,25 @@ TEST_F(StripeCacheTest, LowerCapacityEvictsUnpinnedStripesFirst) {
   EXPECT_EQ(count_cached(later_stripes), 0);
 }
 
+TEST_F(StripeCacheTest, BufferOfALoadedStripeOutlastsMemoryPressureAndTheEvictionOfItsArena) {
+  const Buffer blocks = *world_.scheduler.run_until_ready(
+      cache_.add_loaded_stripe(make_location(1), store::StripeParts(make_blocks(1))), 1min);
+  EXPECT_EQ(count_cached({make_location(1)}), 1);
+  add_stripes(2, 8, Admission::kPinned);
+  ::madvise(blocks.data(), blocks.size(), MADV_PAGEOUT);
+  EXPECT_TRUE(blocks.as_text() == make_blocks(1).as_text());
+  add_stripes(100, 2 * kStripeCount, Admission::kPinned);
+  EXPECT_FALSE(cache_.has_stripe(make_location(1)));
+  EXPECT_TRUE(blocks.as_text() == make_blocks(1).as_text());
+}
+
+TEST_F(StripeCacheTest, LoadedStripeIsReturnedEvenWithoutRoom) {
+  cache_.set_capacity(0);
+  const Result<Buffer> blocks = world_.scheduler.run_until_ready(
+      cache_.add_loaded_stripe(make_location(1), store::StripeParts(make_blocks(1))), 1min);
+  EXPECT_TRUE(blocks->as_text() == make_blocks(1).as_text());
+}
+
 TEST_F(StripeCacheTest, PagesThatTheKernelHasReclaimedAreMisses) {
   const std::vector<wire::Location> cut = add_stripes(1, kStripeCount, Admission::kPinned);
   // Reclaims the arenas as memory pressure would. Only they are mapped with MADV_DONTFORK and MADV_DONTDUMP.

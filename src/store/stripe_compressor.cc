@@ -53,8 +53,9 @@ Future<std::optional<Buffer>> StripeCompressor::compress_pages(Buffer pages, Pat
   const double stripes_per_thread =
       std::max(1.0, static_cast<double>(++pending_count_) / static_cast<double>(compute_.get_thread_limit()));
   const TimePoint start = clock_.now();
-  auto compress = [pages = std::move(pages), effort]() -> Result<std::optional<Buffer>> {
-    return compress_stripe(pages, effort);
+  const std::optional<double> expected_fraction = has_sample_ ? std::optional(stored_fraction_) : std::nullopt;
+  auto compress = [pages = std::move(pages), effort, expected_fraction]() -> Result<std::optional<Buffer>> {
+    return compress_stripe(pages, effort, expected_fraction);
   };
   std::optional<Buffer> blocks = co_await compute_.run_if_large<std::optional<Buffer>>(byte_count, std::move(compress));
   --pending_count_;
@@ -65,6 +66,7 @@ Future<std::optional<Buffer>> StripeCompressor::compress_pages(Buffer pages, Pat
     const double weight = kStripeWeight * std::min(1.0, size / kFullWeightSize);
     const double seconds = to_seconds(clock_.now() - start) / stripes_per_thread;
     fast_seconds_per_byte_ = std::lerp(fast_seconds_per_byte_, seconds / get_cost(effort) / size, weight);
+    has_sample_ = true;
     stored_fraction_ = std::lerp(stored_fraction_, blocks ? static_cast<double>(blocks->size()) / size : 1, weight);
   }
   co_return std::move(blocks);

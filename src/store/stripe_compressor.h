@@ -33,6 +33,7 @@ class StripeCompressor : public AsyncScope {
   Clock& clock_;
   ComputePool& compute_;
   // Moving averages over recent bytes.
+  bool has_sample_ = false;
   double stored_fraction_ = 1;
   double fast_seconds_per_byte_ = 1e-9;
   // The stripes on the compute pool, and the sum of their estimated times.

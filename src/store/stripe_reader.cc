@@ -37,6 +37,11 @@ bool has_recently_departed_holder(const HolderClient& client, const std::vector<
 }  // namespace
 
 Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_count) {
+  StripeParts parts = co_await read_parts(first, page_count);
+  co_return co_await std::move(parts).concatenate(compute_);
+}
+
+Future<StripeParts> StripeReader::read_parts(wire::Location first, uint32_t page_count) {
   if (page_count == 0 || uint64_t{first.page_offset()} + page_count > first.stripe_page_count()) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} pages from page {} are outside stripe {:#x} of {} pages",
                          page_count, first.page_offset(), first.stripe(), first.stripe_page_count());
@@ -47,7 +52,7 @@ Future<Buffer> StripeReader::read_pages(wire::Location first, uint32_t page_coun
       return read_from_any_coding(std::move(attempt), first.page_offset(), page_count);
     };
     ++page_read_count_;
-    Result<Buffer> pages = co_await run_attempts(first, std::move(read)).as_result();
+    Result<StripeParts> pages = co_await run_attempts(first, std::move(read)).as_result();
     --page_read_count_;
     if (!pages.has_error(ErrorCode::kDataLoss) || !may_holder_rejoin) {
       co_return std::move(pages);
@@ -69,10 +74,12 @@ void StripeReader::expedite_reads(StripeId stripe_id) {
 }
 
 Future<Buffer> StripeReader::obtain_fragment(wire::FragmentId id, bool is_urgent) {
-  return run_attempts(id.stripe(), [this, id, is_urgent](AttemptPointer attempt) {
+  Operation read = [this, id, is_urgent](AttemptPointer attempt) {
     attempt->is_background = !is_urgent;
     return copy_or_compute_fragment(std::move(attempt), id);
-  });
+  };
+  StripeParts parts = co_await run_attempts(id.stripe(), std::move(read));
+  co_return co_await std::move(parts).concatenate(compute_);
 }
 
 StripeReader::AttemptPointer StripeReader::begin_attempt(const wire::Location& stripe, bool is_exhaustive) const {
@@ -94,7 +101,7 @@ StripeReader::AttemptPointer StripeReader::begin_attempt(const wire::Location& s
   return attempt;
 }
 
-Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation operation) {
+Future<StripeParts> StripeReader::run_attempts(wire::Location stripe, Operation operation) {
   const TimePoint deadline = client_.get_clock().now() + kRetryDuration;
   // The writer may have had a newer map, with a set that this node does not know yet.
   while (get_set_index(stripe) >= placement_.sets.size() && client_.get_clock().now() < deadline) {
@@ -104,7 +111,7 @@ Future<Buffer> StripeReader::run_attempts(wire::Location stripe, Operation opera
     co_await placement_.validate_stripe(stripe);
     const uint64_t map_version = placement_.version;
     const AttemptPointer attempt = begin_attempt(stripe, is_exhaustive);
-    Result<Buffer> result = co_await operation(attempt).as_result();
+    Result<StripeParts> result = co_await operation(attempt).as_result();
     if (result) {
       co_return std::move(result);
     }
@@ -136,12 +143,14 @@ std::vector<StripeReader::Part> StripeReader::list_parts(const StripeShape& shap
   return parts;
 }
 
-Future<Buffer> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count) {
+Future<StripeParts> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32_t first_page,
+                                                       uint32_t page_count) {
   for (const Coding& coding : attempt->codings) {
-    Future<Buffer> read = page_count == coding.shape.page_count
-                              ? read_whole_stripe(attempt, coding)
-                              : read_or_reconstruct(attempt, coding, list_parts(coding.shape, first_page, page_count));
-    Result<Buffer> pages = co_await read.as_result();
+    Future<StripeParts> read =
+        page_count == coding.shape.page_count
+            ? read_whole_stripe(attempt, coding)
+            : read_or_reconstruct(attempt, coding, list_parts(coding.shape, first_page, page_count));
+    Result<StripeParts> pages = co_await read.as_result();
     if (pages) {
       co_return std::move(pages);
     }
@@ -149,12 +158,12 @@ Future<Buffer> StripeReader::read_from_any_coding(AttemptPointer attempt, uint32
   co_return make_unreadable_error();
 }
 
-Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id) {
+Future<StripeParts> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id) {
   const BlockRange range = get_all_blocks(id);
   for (const Coding& coding : attempt->codings) {
     if (coding.shape.data_count == id.data_count()) {
       std::vector<Part> parts = {{id.index(), range}};
-      Result<Buffer> bytes = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
+      Result<StripeParts> bytes = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
       if (bytes) {
         co_return std::move(bytes);
       }
@@ -166,13 +175,14 @@ Future<Buffer> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wi
   if (id.index() < shape.data_count) {
     co_return co_await read_from_any_coding(attempt, id.index() * shape.get_full_block_count(), range.count);
   }
-  const Buffer pages = co_await read_from_any_coding(attempt, 0, shape.page_count);
-  const uint32_t index = id.index();
-  co_return compute_fragments(split_stripe(shape, pages), std::span(&index, 1), range.count * kPageSize).front();
+  StripeParts parts = co_await read_from_any_coding(attempt, 0, shape.page_count);
+  const Buffer pages = co_await std::move(parts).concatenate(compute_);
+  std::vector<Part> parity(1, Part{id.index(), range});
+  co_return StripeParts(std::move(parity), split_stripe(shape, pages), range);
 }
 
 // Any `data_count` fragments serve equally well, so the read avoids the busiest disks and the lost ones.
-Future<Buffer> StripeReader::read_whole_stripe(AttemptPointer attempt, const Coding& coding) {
+Future<StripeParts> StripeReader::read_whole_stripe(AttemptPointer attempt, const Coding& coding) {
   const StripeShape shape = coding.shape;
   const BlockRange range{0, shape.get_full_block_count()};
   std::vector<CodedBytes> inputs = co_await read_decoder_inputs(attempt, coding, std::vector<Part>(), range);
@@ -184,36 +194,7 @@ Future<Buffer> StripeReader::read_whole_stripe(AttemptPointer attempt, const Cod
       count_probe<"store.stripe_read_from_parity">();
     }
   }
-  co_return co_await assemble_parts(std::move(parts), std::move(inputs), range);
-}
-
-Future<Buffer> StripeReader::assemble_parts(std::vector<Part> parts, std::vector<CodedBytes> inputs,
-                                            BlockRange input_range) {
-  if (parts.size() == 1 && parts.front().bytes) {
-    return *parts.front().bytes;
-  }
-  uint64_t byte_count = 0;
-  std::vector<uint32_t> missing_indexes;
-  for (const Part& part : parts) {
-    byte_count += part.range.count * kPageSize;
-    if (!part.bytes) {
-      missing_indexes.push_back(part.index);
-    }
-  }
-  return compute_.run_if_large<Buffer>(
-      byte_count,
-      [parts = std::move(parts), inputs = std::move(inputs), input_range, missing_indexes]() -> Result<Buffer> {
-        const std::vector<Buffer> decoded = compute_fragments(inputs, missing_indexes, input_range.count * kPageSize);
-        std::vector<Buffer> buffers;
-        buffers.reserve(parts.size());
-        for (size_t decoded_index = 0; const Part& part : parts) {
-          buffers.push_back(part.bytes
-                                ? *part.bytes
-                                : decoded[decoded_index++].slice((part.range.first - input_range.first) * kPageSize,
-                                                                 part.range.count * kPageSize));
-        }
-        return concatenate_buffers(buffers);
-      });
+  co_return StripeParts(std::move(parts), std::move(inputs), range);
 }
 
 // A fragment that has a lost holder may not have been rebuilt yet. Parity costs decoding, so it must save a whole read.
@@ -235,8 +216,8 @@ std::vector<uint32_t> StripeReader::rank_fragments(const Coding& coding, uint32_
 }
 
 // All the missing parts are decoded together, and from the others as far as they cover the same blocks.
-Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding,
-                                                 std::vector<Part> parts) {
+Future<StripeParts> StripeReader::read_or_reconstruct(AttemptPointer attempt, const Coding& coding,
+                                                      std::vector<Part> parts) {
   std::vector<Future<Buffer>> reads;
   reads.reserve(parts.size());
   for (const Part& part : parts) {
@@ -261,7 +242,7 @@ Future<Buffer> StripeReader::read_or_reconstruct(AttemptPointer attempt, const C
     inputs = co_await read_decoder_inputs(attempt, coding, parts, range);
     count_probe<"store.degraded_read">();
   }
-  co_return co_await assemble_parts(std::move(parts), std::move(inputs), range);
+  co_return StripeParts(std::move(parts), std::move(inputs), range);
 }
 
 Future<std::vector<CodedBytes>> StripeReader::read_decoder_inputs(AttemptPointer attempt, const Coding& coding,
@@ -364,10 +345,10 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
   expeditable_reads_.erase({id.stripe().stripe(), holder});
   auto verify = [id, range, reply]() -> Result<> {
     FLOE_RETURN_IF_ERROR(reply);
-    return verify_blocks(id, range, {reply->payload, reply->message.checksums});
+    return verify_blocks(id, range, {reply->payload, reply->message.checksums}, reply->page_checksums);
   };
-  const Result<> result =
-      co_await compute_.run_if_large<Ok>(reply ? reply->payload.size() : 0, std::move(verify)).as_result();
+  const size_t unchecked_size = reply && reply->page_checksums.empty() ? reply->payload.size() : 0;
+  const Result<> result = co_await compute_.run_if_large<Ok>(unchecked_size, std::move(verify)).as_result();
   if (result) {
     co_return reply->payload;
   }

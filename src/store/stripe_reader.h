@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "env/compute_pool.h"
-#include "store/erasure_code.h"
 #include "store/holder_client.h"
 #include "store/layout.h"
+#include "store/stripe_parts.h"
 
 namespace floe::store {
 
@@ -35,6 +35,8 @@ class StripeReader : public AsyncScope {
 
   /// Returns stored blocks, which PageReader decompresses.
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count);
+  /// The same, for a caller that chooses where to concatenate them.
+  Future<StripeParts> read_parts(wire::Location first, uint32_t page_count);
   /// See PageStore::expedite_reads.
   void expedite_reads(StripeId stripe_id);
   bool is_reading_pages() const { return page_read_count_ > 0; }
@@ -75,14 +77,9 @@ class StripeReader : public AsyncScope {
     /// The first error of each holder.
     absl::btree_map<NodeId, std::string> errors;
   };
-  /// Some blocks of one fragment.
-  struct Part {
-    uint32_t index = 0;
-    BlockRange range;
-    std::optional<Buffer> bytes;
-  };
+  using Part = StripeParts::Part;
   using AttemptPointer = std::shared_ptr<Attempt>;
-  using Operation = Function<Future<Buffer>(AttemptPointer)>;
+  using Operation = Function<Future<StripeParts>(AttemptPointer)>;
   using FragmentCheck = Function<Future<>(NodeId holder, const wire::FragmentId& id)>;
 
   Future<std::vector<Inspection>> check_fragments(wire::Location stripe, FragmentCheck check);
@@ -90,17 +87,15 @@ class StripeReader : public AsyncScope {
   Future<> check_index(NodeId holder, wire::FragmentId id, bool may_be_garbage);
 
   AttemptPointer begin_attempt(const wire::Location& stripe, bool is_exhaustive) const;
-  Future<Buffer> run_attempts(wire::Location stripe, Operation operation);
+  Future<StripeParts> run_attempts(wire::Location stripe, Operation operation);
 
   static std::vector<Part> list_parts(const StripeShape& shape, uint32_t first_page, uint32_t page_count);
-  Future<Buffer> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
-  Future<Buffer> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
+  Future<StripeParts> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
+  Future<StripeParts> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
   // `coding` belongs to `attempt`, which keeps it alive.
-  /// Returns the concatenation of `parts`, which are of distinct fragments.
-  Future<Buffer> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
-  /// Returns the concatenation of `parts`. Those without bytes are decoded from `inputs`, which cover `input_range`.
-  Future<Buffer> assemble_parts(std::vector<Part> parts, std::vector<CodedBytes> inputs, BlockRange input_range);
-  Future<Buffer> read_whole_stripe(AttemptPointer attempt, const Coding& coding);
+  /// Reads `parts`, which are of distinct fragments.
+  Future<StripeParts> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
+  Future<StripeParts> read_whole_stripe(AttemptPointer attempt, const Coding& coding);
   /// Returns all fragment indexes, those that are expected to be read soonest first.
   std::vector<uint32_t> rank_fragments(const Coding& coding, uint32_t block_count);
   /// Returns `range` of as many fragments as decoding needs, and takes from `parts` what they have.

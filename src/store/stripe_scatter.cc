@@ -1,7 +1,6 @@
 #include "store/stripe_scatter.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/probe.h"
 #include "store/erasure_code.h"
@@ -78,28 +77,13 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
 
 }  // namespace
 
-std::vector<Blocks> make_data_fragments(const ScatterRequest& request) {
-  const wire::ScatterStripeRequestT& message = request.message;
-  std::vector<Blocks> fragments;
-  for (const CodedBytes& data : split_stripe(get_shape(message), request.payload)) {
-    fragments.push_back(
-        add_checksums(make_fragment_id(message.stripe, message.data_count, data.fragment_index), data.bytes));
-  }
-  return fragments;
+std::vector<Blocks> make_fragments(const ScatterRequest& request, bool is_for_relay) {
+  StripeShape shape = get_shape(request.message);
+  shape.parity_count = is_for_relay ? 0 : shape.parity_count;
+  return encode_stripe(request.message.stripe, shape, request.payload);
 }
 
-void add_parity_fragments(const ScatterRequest& request, std::vector<Blocks>& fragments) {
-  const StripeShape shape = get_shape(request.message);
-  std::vector<uint32_t> parity_indexes(shape.parity_count);
-  std::iota(parity_indexes.begin(), parity_indexes.end(), shape.data_count);
-  for (Buffer& parity : compute_fragments(split_stripe(shape, request.payload), parity_indexes,
-                                          shape.get_full_block_count() * kPageSize)) {
-    const auto index = static_cast<uint32_t>(fragments.size());
-    fragments.push_back(add_checksums(make_fragment_id(request.message.stripe, shape.data_count, index), parity));
-  }
-}
-
-std::vector<uint32_t> list_checksums(const std::vector<Blocks>& fragments) {
+std::vector<uint32_t> list_checksums(std::span<const Blocks> fragments) {
   std::vector<uint32_t> checksums;
   for (const Blocks& fragment : fragments) {
     checksums.insert(checksums.end(), fragment.checksums.begin(), fragment.checksums.end());
@@ -117,12 +101,11 @@ Result<std::vector<Blocks>> encode_relayed_stripe(const ScatterRequest& request)
     return make_error(ErrorCode::kInvalidArgument, "malformed request for stripe {:#x}: {} pages, {} bytes, {} holders",
                       message.stripe.stripe(), shape.page_count, request.payload.size(), message.holders.size());
   }
-  std::vector<Blocks> fragments = make_data_fragments(request);
-  if (list_checksums(fragments) != message.checksums) {
+  std::vector<Blocks> fragments = make_fragments(request, false);
+  if (list_checksums(std::span(fragments).first(shape.data_count)) != message.checksums) {
     return make_error(ErrorCode::kDataLoss, "stripe {:#x} is corrupt: a block does not match its checksum",
                       message.stripe.stripe());
   }
-  add_parity_fragments(request, fragments);
   return fragments;
 }
 

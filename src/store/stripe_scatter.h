@@ -11,12 +11,11 @@ using ScatterRequest = wire::WithPayload<wire::ScatterStripeRequestT>;
 
 inline constexpr Duration kWriteTimeout = 60s;
 
-// These four are for any thread.
+// These three are for any thread.
 
-/// Splits the payload of `request`, and computes the checksums.
-std::vector<Blocks> make_data_fragments(const ScatterRequest& request);
-void add_parity_fragments(const ScatterRequest& request, std::vector<Blocks>& fragments);
-std::vector<uint32_t> list_checksums(const std::vector<Blocks>& fragments);
+/// Returns the fragments of the payload of `request`. If it `is_for_relay`, those are only the data fragments.
+std::vector<Blocks> make_fragments(const ScatterRequest& request, bool is_for_relay);
+std::vector<uint32_t> list_checksums(std::span<const Blocks> fragments);
 /// Checks a request that came from another node, including its payload against its checksums. Returns all fragments.
 Result<std::vector<Blocks>> encode_relayed_stripe(const ScatterRequest& request);
 

@@ -195,11 +195,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
     request.message.straggler_seconds *= selector_.is_nearly_full(target.holders) ? kFullDiskStragglerFactor : 1;
   }
   auto encode = [request, is_relayed = relay.has_value()]() -> Result<std::vector<Blocks>> {
-    std::vector<Blocks> fragments = make_data_fragments(request);
-    if (!is_relayed) {
-      add_parity_fragments(request, fragments);
-    }
-    return fragments;
+    return make_fragments(request, is_relayed);
   };
   // Meanwhile the next stripes choose their holders.
   selector_.add_load(relay.value_or(client_.get_self()), target);

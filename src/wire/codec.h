@@ -47,6 +47,7 @@ struct WithPayload {
   using TableType = typename Message::TableType;
   Message message;
   Buffer payload;
+  std::vector<uint32_t> page_checksums;  ///< See Packet. Only `decode` sets them.
 };
 
 /// Identifies a message type on the wire: the FNV-1a hash of its table's name.
@@ -109,7 +110,7 @@ Result<Message> decode(const Packet& packet) {
   if constexpr (requires(Message message) { message.payload; }) {
     auto message = decode<decltype(Message::message)>(packet);
     FLOE_RETURN_IF_ERROR(message);
-    return Message{*std::move(message), packet.payload};
+    return Message{*std::move(message), packet.payload, packet.page_checksums};
   } else {
     const Result<Envelope> envelope = read_envelope(packet);
     FLOE_RETURN_IF_ERROR(envelope);

@@ -138,7 +138,7 @@ Future<> FanoutTree::poll_group(std::shared_ptr<Broadcast> broadcast, std::vecto
   while (!targets.empty() && broadcast->get_remaining_time() > 0s) {
     // Polls shorten towards the deadline, so that a relay does not hold back a reply until it is too late.
     const Duration wait = std::clamp<Duration>(broadcast->get_remaining_time() / 4, 1ms, kPollInterval);
-    auto [delivery, payload] = make_delivery(*broadcast, is_dispatched, wait);
+    auto [delivery, payload, page_checksums] = make_delivery(*broadcast, is_dispatched, wait);
     WithPayload<FanoutRelayRequestT> request{.payload = std::move(payload)};
     request.message.delivery = std::make_unique<FanoutDeliveryT>(std::move(delivery));
     request.message.targets = targets;

@@ -85,7 +85,7 @@ Result<> check_block_checksums(int descriptor, uint64_t size, const std::vector<
     FLOE_RETURN_IF_ERROR(check_interrupt());
     const Result<Buffer> block = read_block(descriptor, std::min(kBlockSize, size - offset), path);
     FLOE_RETURN_IF_ERROR(block);
-    if (store::compute_crc32c(block->span(), 0) != checksums[offset / kBlockSize]) {
+    if (compute_crc32c(block->span(), 0) != checksums[offset / kBlockSize]) {
       return make_modification_error(path);
     }
   }
@@ -97,7 +97,7 @@ Result<> write_region(ClusterClient& client, const wire::RegionT& region, int de
   const auto start = [&](uint64_t offset, size_t size) -> Result<std::future<Result<>>> {
     Result<Buffer> block = read_block(descriptor, size, path);
     FLOE_RETURN_IF_ERROR(block);
-    checksums.push_back(store::compute_crc32c(block->span(), 0));
+    checksums.push_back(compute_crc32c(block->span(), 0));
     return client.start_call(
         wire::WithPayload<wire::WriteMemoryRequestT>{{.offset = region.first_page * kPageSize + offset},
                                                      *std::move(block)},

@@ -247,7 +247,7 @@ Result<> LinkChannel::read_segments(std::vector<Packet>& packets) {
       }
     } else {
       segment_.size -= static_cast<uint32_t>(*size);
-      incoming_.advance(*size, packets);
+      incoming_.advance(*size, lane_, packets);
     }
   }
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/crc32c.h"
+#include "base/pages.h"
+
 namespace floe {
 namespace {
 
@@ -106,7 +109,17 @@ std::span<std::byte> IncomingStream::get_destination() {
   return {};
 }
 
-void IncomingStream::advance(size_t byte_count, std::vector<Packet>& packets) {
+void IncomingStream::checksum_filled_pages() {
+  const size_t payload_offset = sizeof(PacketPrefix) + packet_.header.size();
+  std::vector<uint32_t>& checksums = packet_.page_checksums;
+  checksums.reserve(packet_.payload.size() / kPageSize);
+  for (size_t offset = checksums.size() * kPageSize; payload_offset + offset + kPageSize <= filled_size_;
+       offset += kPageSize) {
+    checksums.push_back(compute_crc32c(packet_.payload.span().subspan(offset, kPageSize), 0));
+  }
+}
+
+void IncomingStream::advance(size_t byte_count, Lane lane, std::vector<Packet>& packets) {
   offset_ += byte_count;
   filled_size_ += byte_count;
   if (filled_size_ == sizeof(PacketPrefix)) {
@@ -114,6 +127,9 @@ void IncomingStream::advance(size_t byte_count, std::vector<Packet>& packets) {
       return;
     }
     packet_ = {allocate_part(prefix_.header_size), allocate_part(prefix_.payload_size)};
+  }
+  if (lane == Lane::kBulk && packet_.payload.size() % kPageSize == 0) {
+    checksum_filled_pages();
   }
   if (filled_size_ == get_stream_size(packet_)) {
     packets.push_back(std::exchange(packet_, {}));

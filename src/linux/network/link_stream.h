@@ -65,10 +65,12 @@ class IncomingStream {
   /// Returns where the next bytes belong. Empty if the stream is stuck at a packet that exceeds kMaxPacketPartSize.
   std::span<std::byte> get_destination();
   /// Records that `byte_count` bytes of the destination are filled, and appends to `packets` if that completes one.
-  void advance(size_t byte_count, std::vector<Packet>& packets);
+  /// On the bulk lane, a payload of whole pages gets its `page_checksums`.
+  void advance(size_t byte_count, Lane lane, std::vector<Packet>& packets);
 
  private:
   bool is_oversized() const;
+  void checksum_filled_pages();
 
   uint64_t offset_ = 0;
   size_t filled_size_ = 0;  ///< Counts the prefix, header and payload of the current packet.

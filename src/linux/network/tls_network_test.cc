@@ -9,6 +9,8 @@
 #include <list>
 #include <map>
 
+#include "base/crc32c.h"
+#include "base/pages.h"
 #include "linux/network/link_protocol.h"
 #include "linux/network/tls_connection.h"
 
@@ -82,6 +84,13 @@ class TlsNetworkTest : public testing::Test {
     node.network->set_receiver([&node](NodeId, Lane lane, Packet packet) {
       const auto number = static_cast<uint32_t>(std::stoul(std::string(packet.header.as_text())));
       EXPECT_TRUE(packet.payload.as_text() == make_payload(number, packet.payload.size()));
+      std::vector<uint32_t> checksums;
+      if (lane == Lane::kBulk && packet.payload.size() % kPageSize == 0) {
+        for (size_t offset = 0; offset < packet.payload.size(); offset += kPageSize) {
+          checksums.push_back(compute_crc32c(packet.payload.span().subspan(offset, kPageSize), 0));
+        }
+      }
+      EXPECT_EQ(packet.page_checksums, checksums);
       node.received[lane].push_back(number);
     });
     return node;
@@ -131,7 +140,9 @@ class TlsNetworkTest : public testing::Test {
     for (uint32_t number = 0; number < 200; ++number) {
       expected.push_back(number);
       for (const Lane lane : kLanes) {
-        const size_t size = number % 50 == 7 ? 2'000'000 : number * number % 30'000;
+        const size_t size = number % 50 == 7   ? 2'000'000
+                            : number % 50 == 8 ? 300 * kPageSize
+                                               : number * number % 30'000;
         send(0, 1, lane, number, size);
         send(1, 0, lane, number, size);
       }
