@@ -20,6 +20,8 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC 12 reports false positives for std::variant and std::string in optimized builds (GCC bugs 80635 and 105651).
 add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized;-Wno-restrict>")
+# Otherwise GCC inlines no exported function in position-independent code, even within its own file.
+add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-fno-semantic-interposition>)
 # Keeps the checkout's path out of __FILE__, so that ccache shares objects between checkouts.
 add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 if(FLOE_SANITIZERS)
