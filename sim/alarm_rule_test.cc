@@ -88,6 +88,33 @@ class AlarmRuleTest : public ScriptedCluster {
   std::vector<NodeId> idle_nodes_;
 };
 
+TEST_F(AlarmRuleTest, HostsFlushEachPageOnceIfTheirStepEndsSoon) {
+  use_slow_disks();
+  write_time_ = 3s;
+  page_count_ = 400;
+  start_job();
+  run_for(6s);  // The third step has just begun.
+  const auto count_written_pages = [this] { return get_space(hosts_.front()).get_writeback().get_written_count(); };
+  const uint64_t initial_count = count_written_pages();
+  const uint64_t dirty_count = get_space(hosts_.front()).get_dirty_budget().get_used();
+  ASSERT_GE(dirty_count, page_count_);
+  expect_resumable(start_freeze(4min));
+  EXPECT_LE(count_written_pages() - initial_count, dirty_count);
+}
+
+TEST_F(AlarmRuleTest, HostsFlushEarlyIfTheirStepOutlastsATenthOfTheDeadline) {
+  wait_time_ = 50s;
+  page_count_ = 400;
+  start_job();
+  run_for(51s);
+  Future<wire::CutReplyT> freeze = start_freeze(2min);
+  run_for(10s);
+  EXPECT_GE(get_space(hosts_.front()).get_dirty_budget().get_used(), page_count_);
+  run_for(5s);
+  EXPECT_EQ(get_space(hosts_.front()).get_dirty_budget().get_used(), 0);
+  expect_resumable(std::move(freeze));
+}
+
 TEST_F(AlarmRuleTest, IdleNodesRebootForLongerThanTheNodeTimeout) {
   wait_time_ = 50s;
   start_job();

@@ -164,15 +164,24 @@ Future<> CutAttempt::supervise_freeze() {
   co_return Ok{};
 }
 
-// Only a job needs to write until the stop point, and a failed alarm stops writes too.
+// Only a job needs to write until the stop point, and a failed alarm stops writes too. The pages of a job that is about
+// to stop are being rewritten or will be discarded, and flushing them would slow the step for which the freeze waits.
+EarlyFlush CutAttempt::select_early_flush() const {
+  const bool are_writes_needed = has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state());
+  if (!are_writes_needed || (is_awaiting_jobs_ && get_time_until_last_safe_moment() <= 0s)) {
+    return EarlyFlush::kWithWritesStopped;
+  }
+  const bool is_in_first_tenth = wait_deadline_ - context_.clock.now() > total_wait_time_ / 10 * 9;
+  return is_in_first_tenth && !has_held_jobs_ && list_unavailable_nodes(context_).empty()
+             ? EarlyFlush::kExceptOnHosts
+             : EarlyFlush::kWithWritesRunning;
+}
+
 void CutAttempt::update_early_flush() {
   is_flushing_early_ = true;
   if (epoch_ == 0) {
     early_flush_time_ = early_flush_time_.value_or(context_.clock.now());
-    const bool are_writes_needed = has_tasks(context_) || !is_alarm_state(stops_.get_freeze_state());
-    stops_.set_early_flush(are_writes_needed && !(is_awaiting_jobs_ && get_time_until_last_safe_moment() <= 0s)
-                               ? EarlyFlush::kWithWritesRunning
-                               : EarlyFlush::kWithWritesStopped);
+    stops_.set_early_flush(select_early_flush());
   }
 }
 
@@ -393,6 +402,9 @@ Future<> CutAttempt::hold_jobs_for_freeze() {
     is_awaiting_jobs_ = !unheld_jobs.empty();
     if (!is_awaiting_jobs_) {
       has_held_jobs_ = true;
+      if (is_flushing_early_) {
+        update_early_flush();
+      }
       co_return Ok{};
     }
     if (get_remaining_wait_time(wire::CutKind::kFreeze) == 0s) {

@@ -89,6 +89,7 @@ class CutAttempt : public AsyncScope {
   Future<bool> wait_for_drop(std::vector<NodeId> initial_nodes, Epoch initial_directory_epoch);
   /// Keeps the disks busy until the stop point, and then restarts the attempt if it waits for a node in vain.
   Future<> supervise_freeze();
+  EarlyFlush select_early_flush() const;
   void update_early_flush();
   Future<> prepare(bool is_alarm);
   Future<std::vector<std::string>> poll_unheld_jobs();

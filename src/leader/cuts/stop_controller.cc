@@ -61,7 +61,8 @@ std::unique_ptr<wire::DirectiveT> StopController::get_directive() const {
       .is_freezing = is_freezing,
       .is_saving_image = is_saving_image_,
       .held_groups = std::move(held_groups),
-      .saved_groups = saved_groups_});
+      .saved_groups = saved_groups_,
+      .do_hosts_defer_flush = early_flush_ == EarlyFlush::kExceptOnHosts});
 }
 
 std::unique_ptr<wire::DirectiveT> StopController::take_directive() {

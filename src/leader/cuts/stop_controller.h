@@ -11,7 +11,7 @@ namespace floe {
 inline constexpr Duration kMaxStopTime = 5s;
 
 /// Whether the nodes write their dirty pages back before the stop point of a freeze.
-enum class EarlyFlush : uint8_t { kOff, kWithWritesRunning, kWithWritesStopped };
+enum class EarlyFlush : uint8_t { kOff, kExceptOnHosts, kWithWritesRunning, kWithWritesStopped };
 
 /// Owns the directive that every node applies and the freeze state that it follows, and runs one stop point at a time.
 class StopController : public AsyncScope {
