@@ -32,14 +32,15 @@ Duration get_hold_time(uint32_t refault_count) {
 }  // namespace
 
 FaultHandler::FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
-                           BarrierPredictor& predictor, WorkingSets& working_sets)
+                           BarrierPredictor& predictor, WorkingSets& working_sets, UnusedPageMover& unused_page_mover)
     : clock_(clock),
       pages_(pages),
       cache_(cache),
       writeback_(writeback),
       access_(access),
       barrier_predictor_(predictor),
-      working_sets_(working_sets) {
+      working_sets_(working_sets),
+      unused_page_mover_(unused_page_mover) {
   pages_.mapping.set_fault_handler([this](PageFault fault) { handle_fault(fault); });
 }
 
@@ -202,6 +203,7 @@ void FaultHandler::map_unfaulted_run(const PageFault& fault, PageRun run) {
   pages_.mapping.map(fault.client, run, fault.access);
   cache_.record_use(run.first);
   working_sets_.record_fault(fault.client, run, fault.access);
+  unused_page_mover_.record_use(fault.client, run, fault.access);
 }
 
 void FaultHandler::record_scattered_write(Thread& thread, const PageFault& fault, PageIndex page) {

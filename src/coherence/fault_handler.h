@@ -12,7 +12,7 @@
 #include "coherence/prediction/run_predictor.h"
 #include "coherence/prediction/stride_predictor.h"
 #include "coherence/prediction/sweep_predictor.h"
-#include "coherence/traffic/working_sets.h"
+#include "coherence/traffic/unused_page_mover.h"
 
 namespace floe {
 
@@ -26,7 +26,7 @@ namespace floe {
 class FaultHandler : public AsyncScope {
  public:
   FaultHandler(Clock& clock, LocalPages& pages, FrameCache& cache, Writeback& writeback, PageAccess& access,
-               BarrierPredictor& predictor, WorkingSets& working_sets);
+               BarrierPredictor& predictor, WorkingSets& working_sets, UnusedPageMover& unused_page_mover);
   ~FaultHandler() {
     pages_.mapping.set_fault_handler([](PageFault /*fault*/) {});
   }
@@ -75,6 +75,7 @@ class FaultHandler : public AsyncScope {
   PageAccess& access_;
   BarrierPredictor& barrier_predictor_;
   WorkingSets& working_sets_;
+  UnusedPageMover& unused_page_mover_;
   WriteExtender extender_{pages_, cache_, writeback_, access_};
   ChunkFiller filler_{clock_, pages_, cache_, writeback_, access_, extender_};
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;

@@ -18,7 +18,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       copy_releaser_(router, generation, pages_, cache_, owner_, requester_, access_),
       predictor_(router, generation, pages_, cache_, access_),
       streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_),
-      faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_),
+      faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_, unused_page_mover_),
       traffic_(router, clients, generation, pages_.traffic),
       memory_(router.get_clock(), clients, generation, mapping, access_),
       discards_(router.get_clock(), clients, generation, regions_, pages_, cache_, writeback_, owner_, requester_,
@@ -46,6 +46,7 @@ void Space::handle_client_closed(ClientId client) {
   memory_.forget_client(client);
   discards_.forget_client(client);
   predictor_.remove_client(client);
+  unused_page_mover_.forget_client(client);
   working_sets_.remove_client(client);
 }
 
@@ -76,6 +77,7 @@ Future<> Space::reset_directory(Epoch epoch, std::vector<NodeId> nodes) {
   pages_.directory_epoch = epoch;
   const Generation message_generation = generation_ | (Generation{epoch} << 32);
   predictor_.discard_moves_in_flight();
+  unused_page_mover_.reset();
   directory_.reset(message_generation);
   owner_.reset(message_generation);
   requester_.reset(message_generation);
@@ -99,6 +101,8 @@ void Space::delete_pages(PageRun range) {
   const ErasedEntries erased = pages_.table.erase(range);
   writeback_.forget_deleted(range, erased.dirty_count);
   cache_.begin_deletion(erased);
+  pages_.unused_pages.clear(range);
+  pages_.unused_arrivals.clear(range);
   directory_.erase(range);
   pages_.waiters.wake(range);
 }

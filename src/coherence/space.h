@@ -92,6 +92,7 @@ class Space : public AsyncScope {
   BarrierPredictor predictor_;
   WorkingSets working_sets_;
   PageStreamer streamer_;
+  UnusedPageMover unused_page_mover_{pages_, loader_, requester_, access_, regions_, working_sets_};
   FaultHandler faults_;
   TrafficService traffic_;
   MemoryService memory_;

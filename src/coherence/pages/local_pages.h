@@ -80,6 +80,10 @@ struct LocalPages : AsyncScope {
   PageTable table;
   /// The dirty pages whose frames the current capture needs and has not yet copied. Only Writeback changes it.
   PageSet captured_pages;
+  /// The owned pages that no client of this node has accessed since a restore or an adoption. It only serves speed.
+  PageSet unused_pages;
+  /// The pages and copies that came from another node's `unused_pages`, and that no client here has accessed.
+  PageSet unused_arrivals;
   PageWaiters waiters;
   HoldTable holds;
   /// Counts resident pages, pages that were requested, and copy-on-write images.

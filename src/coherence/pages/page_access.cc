@@ -79,7 +79,11 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       return pages_.wait(blocker, page, [this, request = std::move(request), stall] { acquire(request); });
     }
   }
-  complete(*request, pages_.table.take_while(window, allows_access));
+  const PageRun allowed_run = pages_.table.take_while(window, allows_access);
+  if (request->client) {
+    pages_.unused_pages.clear(allowed_run);
+  }
+  complete(*request, allowed_run);
   if (!request->is_prediction) {
     loader_.read_ahead(window);
   }
@@ -187,6 +191,7 @@ Result<uint64_t> PageAccess::get_protection_number() const {
 }
 
 void PageAccess::set_reads_paused(bool are_reads_paused) {
+  loader_.set_queue_paused(are_reads_paused);
   if (std::exchange(are_reads_paused_, are_reads_paused) && !are_reads_paused) {
     retry_stopped_requests();
   }

@@ -20,6 +20,8 @@ constexpr Duration kMaxReadAheadLatency = 50ms;
 constexpr uint64_t kMaxReadAheadStripeCount = 128;
 /// Keeps the disks of a set busy if all its nodes preload, and delays a fault by only a few stripes.
 constexpr uint64_t kPreloadStripeCount = 8;
+/// A task is about to need the queued pages, so they take the disks from the preload.
+constexpr uint64_t kQueuedLoadStripeCount = 2 * kPreloadStripeCount;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
 constexpr uint64_t kMinAscendingMissCount = 8;
 constexpr uint64_t kMaxMissDistance = 32;
@@ -36,6 +38,11 @@ constexpr Duration kMaxLoadHoldTime = 1s;
 
 bool needs_frame(const PageEntry& entry, Storage storage) {
   return entry.is_owned() && entry.is_idle() && !entry.is_resident && entry.storage == storage;
+}
+
+/// The stored stripes may be several times the capacity, which after a restart comes from one probe and no compression.
+uint64_t estimate_stripe_page_count(const PageStore& store, uint64_t longest_load_page_count) {
+  return std::max<uint64_t>(store.get_stripe_capacity(), longest_load_page_count);
 }
 
 /// A gap within the units of a compressed stripe does not count, since it is read and decoded anyway.
@@ -107,9 +114,10 @@ void PageLoader::read_ahead(PageRun window) {
 }
 
 Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
+  uint64_t stripe_page_count = 0;
   for (PageRun rest = kWholeSpace; rest.count > 0;) {
     co_await pages_.yield_turn();
-    while (loading_count_ >= kPreloadStripeCount * store_.get_stripe_capacity()) {
+    while (loading_count_ >= kPreloadStripeCount * estimate_stripe_page_count(store_, stripe_page_count)) {
       co_await load_ended_.wait();
     }
     const uint64_t spare_count = pages_.frames.get_available();
@@ -119,7 +127,32 @@ Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
     count_probe<"coherence.preload">();
     const PageRun slice = pages_.table.find_slice(rest, store_.get_stripe_capacity());
     rest = {slice.end(), rest.count - slice.count};
+    const uint64_t previous_count = loading_count_;
     load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount), spare_count / 2);
+    stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
+  }
+  co_return Ok{};
+}
+
+void PageLoader::queue_load(PageRun run) {
+  queued_runs_.push_back(run);
+  if (queued_runs_.size() == 1) {
+    load_queued_runs().detach();
+  }
+}
+
+Future<> PageLoader::load_queued_runs() {
+  for (uint64_t stripe_page_count = 0; !queued_runs_.empty(); queued_runs_.pop_front()) {
+    co_await pages_.yield_turn();
+    while (loading_count_ >= kQueuedLoadStripeCount * estimate_stripe_page_count(store_, stripe_page_count)) {
+      co_await load_ended_.wait();
+    }
+    if (const uint64_t spare_count = pages_.frames.get_available();
+        !is_queue_paused_ && spare_count > pages_.frames.get_limit() / 8) {
+      const uint64_t previous_count = loading_count_;
+      load_stored_pages(queued_runs_.front(), store::kMaxStripePageCount, spare_count / 2);
+      stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
+    }
   }
   co_return Ok{};
 }

@@ -27,6 +27,11 @@ class PageLoader : public AsyncScope {
   /// Loads all owned pages, a few stripes at a time and only while few other loads are open. It ends early once the
   /// frames near their limit, or `may_continue` returns false.
   Future<> preload_pages(Function<bool()> may_continue);
+  /// Loads the stored pages of `run` after those of the earlier calls, and before those of `preload_pages`.
+  void queue_load(PageRun run);
+  /// While it is paused, the queued runs are discarded.
+  void set_queue_paused(bool is_paused) { is_queue_paused_ = is_paused; }
+  bool is_queue_paused() const { return is_queue_paused_; }
   /// Puts the load that `page` awaits, if any, before the read-ahead. Another node's fault would otherwise wait for
   /// the whole scan that is reading ahead to this page.
   void expedite_load(PageIndex page);
@@ -36,6 +41,7 @@ class PageLoader : public AsyncScope {
  private:
   /// Returns whether the miss continues a scan.
   bool record_miss(PageIndex page);
+  Future<> load_queued_runs();
   void load_ahead(PageIndex first, uint64_t window_page_count);
   /// Also loads those of the next `overrun_count` pages that continue the last stripe.
   void load_stored_pages(PageRun range, uint64_t overrun_count, uint64_t max_page_count);
@@ -56,10 +62,12 @@ class PageLoader : public AsyncScope {
   FrameCache& cache_;
   PageStore& store_;
   std::deque<PageIndex> recent_misses_{0};
-  /// The number of misses in a row that each came shortly after the one before.
+  std::deque<PageRun> queued_runs_;  ///< The first stays until its load has begun.
+  bool is_queue_paused_ = false;
   uint64_t loading_count_ = 0;  ///< The pages of the open reads.
   Condition load_ended_;
   std::optional<TimePoint> last_read_time_;
+  /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.
   uint64_t extra_window_count_ = 0;

@@ -196,7 +196,8 @@ void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& 
                                                 .requester = requester,
                                                 .has_copies = request.has_copies,
                                                 .is_prefetch = request.is_prefetch,
-                                                .is_discard = request.is_discard});
+                                                .is_discard = request.is_discard,
+                                                .takes_only_unused = request.takes_only_unused});
 }
 
 Result<> Directory::commit_transfer(NodeId requester, const wire::CommitTransferT& commit) {

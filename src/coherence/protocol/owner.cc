@@ -182,7 +182,8 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
   const wire::WithPayload<wire::ReadGrantT> grant{{.first_page = run.first,
                                                    .page_count = static_cast<uint32_t>(run.count),
                                                    .request_id = request.request_id,
-                                                   .is_congested = grants_.is_full()},
+                                                   .is_congested = grants_.is_full(),
+                                                   .is_unused = pages_.unused_pages.contains(run.first)},
                                                   is_zero ? Buffer() : pages_.copy_frames(run)};
   const Lane lane = choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload);
   messenger_.send(request.requester, grant, lane);
@@ -191,10 +192,20 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
 }
 
 void Owner::serve_transfer(const wire::TransferRequestT& request) {
+  // The requester has charged no credit for such pages.
+  const auto is_unused = [this](PageIndex page, const PageEntry& entry) {
+    return pages_.unused_pages.contains(page) && (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
+  };
+  const PageRun offered_run = request.takes_only_unused ? pages_.table.take_while(get_message_run(request), is_unused)
+                                                        : get_message_run(request);
+  if (offered_run.count == 0) {
+    count_probe<"coherence.used_pages_kept">();
+    return refuse_transfer(request);
+  }
   // A load delays a transfer only by its hold, which a stop cancels: the new owner then loads the page itself.
   const auto is_busy = [](const PageEntry& entry) { return !entry.is_idle() && entry.awaiting != Awaiting::kLoad; };
   const PageRun max_data_run = grants_.limit_run(get_message_run(request));
-  const PageRun run = pages_.table.take_while(get_message_run(request), [&](PageIndex page, const PageEntry& entry) {
+  const PageRun run = pages_.table.take_while(offered_run, [&](PageIndex page, const PageEntry& entry) {
     FLOE_CHECK(entry.is_owned(), "the home names node {} as the owner of page {}", messenger_.get_self(), page);
     const bool has_data = !request.is_discard && entry.is_resident && entry.storage != Storage::kZero &&
                           !(request.has_copies && pages_.table.has_reader(page, request.requester));
@@ -213,6 +224,12 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
       request.is_discard ? request.requester : NodeId::kNone);
 }
 
+void Owner::refuse_transfer(const wire::TransferRequestT& request) {
+  if (!are_transfers_suspended_) {
+    messenger_.send(request.requester, wire::OwnershipGrantT{.first_page = request.first_page, .needs_commit = true});
+  }
+}
+
 void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy) {
   const bool is_refused = refused_discards_.erase(run.first) > 0;
   if (are_transfers_suspended_) {
@@ -220,11 +237,12 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
   }
   // The request may have been delayed past its client's death, and past later writes to the pages.
   if (is_refused) {
-    messenger_.send(request.requester, wire::OwnershipGrantT{.first_page = run.first, .needs_commit = true});
-    return;
+    return refuse_transfer(request);
   }
   grantees_.insert(request.requester);
-  wire::WithPayload<wire::OwnershipGrantT> grant{{.first_page = run.first, .needs_commit = true}};
+  wire::WithPayload<wire::OwnershipGrantT> grant{
+      {.first_page = run.first, .needs_commit = true, .is_unused = pages_.unused_pages.contains(run.first)}};
+  pages_.unused_pages.clear(run);
   std::vector<wire::GrantedExtent>& extents = grant.message.extents;
   size_t payload_size = 0;
   for (const PageIndex page : run.get_pages()) {

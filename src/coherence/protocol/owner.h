@@ -53,6 +53,7 @@ class Owner : public AsyncScope {
   void serve_read(const wire::ReadRequestT& request);
   void serve_transfer(const wire::TransferRequestT& request);
   /// `has_copy` tells, for each page of `run`, whether the requester has its current contents.
+  void refuse_transfer(const wire::TransferRequestT& request);
   void grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy);
 
   /// Empties the copy sets of `run`, then calls `on_invalidated` with the pages of which `exempt` keeps a copy.

@@ -50,7 +50,8 @@ bool Requester::is_expected(NodeId sender, const wire::WithPayload<Grant>& grant
   if constexpr (!kIsRead) {
     is_refusal = grant.message.extents.empty() && grant.message.needs_commit;
   }
-  if (request == open_requests_.end() || (is_refusal && !request->second.is_cancelled) ||
+  if (request == open_requests_.end() ||
+      (is_refusal && !request->second.is_cancelled && !request->second.takes_only_unused) ||
       pages_.table[first_page].awaiting != (kIsRead ? Awaiting::kReadGrant : Awaiting::kOwnershipGrant) ||
       !is_valid_grant(grant, request->second.run)) {
     spdlog::warn("dropped a grant of page {} from node {}: it matches no open request", first_page, sender);
@@ -220,6 +221,18 @@ void Requester::claim_pages(PageRun run) {
                             .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_claim = true});
 }
 
+PageRun Requester::request_unused_pages(PageRun window) {
+  const PageRun run = pages_.table.take_while(
+      window, [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone && entry.is_idle(); });
+  open_request({.run = run, .frame_count = run.count, .takes_only_unused = true}, Awaiting::kOwnershipGrant);
+  messenger_.send(homes_.get_page_home(run.first),
+                  wire::OwnershipRequestT{.first_page = run.first,
+                                          .page_count = static_cast<uint32_t>(run.count),
+                                          .is_prefetch = true,
+                                          .takes_only_unused = true});
+  return run;
+}
+
 void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
   pages_.frames.charge(request.frame_count);
   awaited_page_count_ += request.frame_count;
@@ -265,6 +278,9 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
     cache_.install(run, grant.payload);
     pages_.traffic.record_move(run, TrafficMeter::Move::kFetch);
   }
+  if (grant.message.is_unused) {
+    pages_.unused_arrivals.insert(run);
+  }
   for (const PageIndex page : requested_run.get_pages()) {
     PageEntry& entry = pages_.table[page];
     entry.role = run.contains(page) ? Role::kReader : Role::kNone;
@@ -301,6 +317,12 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
     if (extent.is_dirty()) {
       writeback_.mark_dirty(part);
     }
+  }
+  if (grant.message.is_unused) {
+    pages_.unused_arrivals.insert(run);
+  }
+  if (request.takes_only_unused) {
+    pages_.unused_pages.insert(run);
   }
   if (request.on_granted) {
     request.on_granted(run);

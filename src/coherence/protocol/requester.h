@@ -34,6 +34,9 @@ class Requester : public AsyncScope {
   /// Requests ownership of the untouched prefix of `run`, whose pages are idle, absent and in one chunk. The other
   /// pages get their home as a hint of their owner, so that they are not claimed again.
   void claim_pages(PageRun run);
+  /// Requests ownership of the pages of `window` that their owner has not used, up to the first that it has. The first
+  /// page is idle and absent, and there are frames for all. Returns the prefix that awaits the grant.
+  PageRun request_unused_pages(PageRun window);
   /// False for a node that is no home, such as a battery node: it can be dropped only while it owns no page.
   bool may_claim_pages() const { return homes_.is_home(messenger_.get_self()); }
   /// Whether a recent read grant took so long that it probably waited for its owner's link.
@@ -62,6 +65,7 @@ class Requester : public AsyncScope {
     NodeId read_target = NodeId::kNone;
     uint64_t read_id = 0;
     bool is_prefetch = false;
+    bool takes_only_unused = false;
     /// An invalidation may have overtaken the grant, whose data is then stale.
     bool is_invalidated = false;
     std::function<void(PageRun)> on_granted;

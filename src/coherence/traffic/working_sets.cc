@@ -81,6 +81,12 @@ void WorkingSets::record_fault(ClientId client, PageRun run, Access access) {
   }
 }
 
+bool WorkingSets::is_writing_task(ClientId client) const {
+  const auto found = job_and_task_by_client_.find(client);
+  return found != job_and_task_by_client_.end() &&
+         jobs_.at(found->second.first).tasks.at(found->second.second).written_count > 0;
+}
+
 std::map<uint32_t, std::vector<PageRun>> WorkingSets::Job::attribute_written_pages() const {
   std::map<uint32_t, std::vector<PageRun>> runs_by_task;
   std::vector<std::pair<PageIndex, uint32_t>> open_runs;  // The end and the task of each, the nearest last.

@@ -40,6 +40,7 @@ class WorkingSets {
   /// A fault of `client` on the first page of `run` was resolved with all of `run`.
   void record_fault(ClientId client, PageRun run, Access access);
 
+  bool is_writing_task(ClientId client) const;
   /// By job id.
   const std::map<uint64_t, Job>& get_jobs() const { return jobs_; }
 
