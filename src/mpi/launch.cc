@@ -1,6 +1,7 @@
 #include "mpi/launch.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <sched.h>
@@ -166,6 +167,9 @@ Result<> Launch::start_launcher(const std::string& launcher) {
   } else {
     options.arguments = {launcher,         "-hosts", host_list,  "-launcher", "rsh",
                          "-launcher-exec", shell,    "-bind-to", "none"};
+    if (hosts.size() > 1) {  // The daemons would otherwise connect to "localhost". $HYDRA_IFACE overrides both.
+      options.arguments.insert(options.arguments.end(), {"-localhost", read_first_line("/proc/sys/kernel/hostname")});
+    }
   }
   const std::string directory_prefix = get_directory(0).native().substr(0, get_directory(0).native().size() - 1);
   options.arguments.insert(options.arguments.end(),
@@ -191,9 +195,12 @@ Result<> Launch::start_daemons(const AgentGroup& group) {
   const std::string own_prefix = fmt::format("{}{} ", kHostNamePrefix, rank_);
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(group.select_text(lines), '\n'))) {
     if (line.starts_with(own_prefix)) {
-      Result<Subprocess> process = Subprocess::start({.program = "/bin/sh",
-                                                      .arguments = {"sh", "-c", line.substr(own_prefix.size())},
-                                                      .environment = get_launcher_environment()});
+      // Open MPI's daemon exits unless the shell that it is told of exists on its machine, although it never runs it.
+      const std::string command = absl::StrReplaceAll(
+          line.substr(own_prefix.size()),
+          {{(get_directory(0) / kShellName).native(), (get_directory(rank_) / kShellName).native()}});
+      Result<Subprocess> process = Subprocess::start(
+          {.program = "/bin/sh", .arguments = {"sh", "-c", command}, .environment = get_launcher_environment()});
       FLOE_RETURN_IF_ERROR(process);
       process_ = *process;
     }

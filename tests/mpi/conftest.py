@@ -67,10 +67,19 @@ class RingJob:
     def wait_for_progress(self):
         self.cluster.wait_for_step("ring", self.get_status()["step_index"] + 20)
 
-    def finish(self):
+    def wait_for_history(self):
+        """Waits for rank 0 to flush its buffer, of about 1,000 steps. It needs no status."""
+        path = self.directory / "history"
+        size = path.stat().st_size if path.exists() else 0
+        wait_until(lambda: path.exists() and path.stat().st_size > size, "the history grows")
+
+    def finish(self, must_exit=True):
         """Ends the job, checks its result and its history, and returns its output."""
         self.set_file("stop")
-        self.cluster.run("wait", "ring")
+        if must_exit:
+            self.cluster.run("wait", "ring")
+        else:
+            wait_until(lambda: "result" in self.cluster.run("logs", "ring").stdout, "the result")
         output = self.cluster.run_json("logs", "ring")
         step_count, result = map(int, re.search(r"result (\d+) (\d+)\n$", output["stdout"]).groups())
         assert result == compute_ring_result(self.rank_count, step_count, self.mode != "drift")

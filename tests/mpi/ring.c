@@ -163,7 +163,9 @@ int main(int argument_count, char** arguments) {
   }
   uint64_t result = 0;
   MPI_Reduce(&state.value, &result, 1, MPI_UINT64_T, MPI_BXOR, 0, MPI_COMM_WORLD);
+  fflush(NULL);
   if (rank == 0) printf("result %" PRIu64 " %" PRIu64 "\n", state.step, result);
+  fflush(stdout);
   MPI_Finalize();
   return 0;
 }

@@ -1,4 +1,4 @@
-"""Ranks on several machines, each with a network namespace of its own, communicate over TCP."""
+"""Ranks on several machines, each with its own network, host name, /dev/shm and /tmp, communicate over TCP."""
 
 import subprocess
 
@@ -8,7 +8,30 @@ from harness import get_program
 from harness.cluster import LocalCluster
 from harness.mpi import MPI_ENVIRONMENT, select_implementation
 from harness.namespaces import NamespacedMachines
-from harness.processes import CommandError, make_environment
+from harness.processes import CommandError, get_build_directory, make_environment
+
+
+# The arguments are the host name, the hosts file, the directories that stay shared, "--" and the command.
+ISOLATE_MACHINE = """hostname "$1"; mount --bind "$2" /etc/hosts; mount -t tmpfs none /dev/shm; mkdir /dev/shm/tmp
+shift 2
+for path; do
+  shift
+  case $path in --) break;; /tmp/*) mkdir -p "/dev/shm$path"; mount --bind "$path" "/dev/shm$path";; esac
+done
+mount --rbind /dev/shm/tmp /tmp; exec "$@" """
+
+
+class SeparateMachines(NamespacedMachines):
+    def __init__(self, node_count, shared_directories):
+        super().__init__(node_count)
+        self._shared_directories = shared_directories
+        hosts = "".join(f"{self.get_host(node)} machine{node}\n" for node in range(node_count))
+        (self.directory / "names").write_text(f"127.0.0.1 localhost\n{hosts}")
+
+    def get_command_prefix(self, node):
+        arguments = [f"machine{node}", self.directory / "names", self.get_directory(node), *self._shared_directories]
+        command = ["unshare", "--mount", "--uts", "--ipc", "sh", "-ec", ISOLATE_MACHINE, "sh", *arguments, "--"]
+        return [*super().get_command_prefix(node), *map(str, command)]
 
 
 class MachineCluster:
@@ -31,11 +54,11 @@ class MachineCluster:
 
 
 @pytest.fixture
-def cluster(tmp_path, implementation):
+def cluster(tmp_path, tmp_path_factory, implementation):
     variables = {**MPI_ENVIRONMENT, **select_implementation(implementation, tmp_path)}
-    # Over TCP, MPI_Finalize of MPICH 4.0.2 often hangs, also without Floe. So only its launch crosses the network.
-    variables.update(HYDRA_IFACE="eth0", UCX_TLS="sm,self")
-    with NamespacedMachines(4) as machines:
+    # UCX identifies a machine by its kernel and its devices, which these machines share.
+    variables.update(UCX_TLS="tcp,self", UCX_NET_DEVICES="all")
+    with SeparateMachines(4, [tmp_path_factory.getbasetemp(), get_build_directory()]) as machines:
         machines.initialize(4, checkpoint_interval="off", node_timeout="5s")
         for node in range(4):
             machines.start(node)
@@ -45,7 +68,7 @@ def cluster(tmp_path, implementation):
 
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
 @pytest.mark.parametrize("mode", ["shared", "drift"])
-def test_job_survives_the_loss_of_the_machine_of_mpirun(cluster, ring, mode):
+def test_job_survives_the_loss_of_the_machine_of_mpirun(cluster, ring, implementation, mode):
     ring.start("--on=1-3", mode=mode, rank_count=4)
     ring.wait_for_progress()
     cluster.run("checkpoint")
@@ -57,4 +80,5 @@ def test_job_survives_the_loss_of_the_machine_of_mpirun(cluster, ring, mode):
     assert cluster.run_json("pause", "ring")["state"] == "paused"
     cluster.run("resume", "ring")
     ring.wait_for_events("start", 3)
-    assert ring.finish()["stderr"] == ""
+    # Over TCP, MPI_Finalize of MPICH 4.0.2 often hangs, also without Floe.
+    assert ring.finish(must_exit=implementation == "openmpi")["stderr"] == ""
