@@ -1,5 +1,6 @@
 #include "ocean/job_model.h"
 
+#include <future>
 #include <utility>
 
 #include "ocean/baroclinic/block_stepper.h"
@@ -8,6 +9,9 @@
 
 namespace floe::ocean {
 namespace {
+
+/// The summaries that task 0 reads at a time. Each thread waits a round trip for each run of pages.
+constexpr size_t kCollectorThreadCount = 16;
 
 /// The two-dimensional model. A task owns a band of rows, and reads its neighbours' rows in place.
 class BandModel : public JobModel {
@@ -139,9 +143,16 @@ class BlockModel : public JobModel {
       snapshot_ = BlockSummary::make_snapshot(discretization_, relief_grid_, final_step_count_);
       hash_sum_ = {};
     }
-    const BlockSummary summary = get_summary(collected_block_count_++);
-    summary.copy_samples(snapshot_);
-    hash_sum_.add_sum(summary.get_hash_sum());
+    std::vector<std::future<ColumnHashSum>> hash_sums;
+    while (hash_sums.size() < kCollectorThreadCount && collected_block_count_ < slots_.layout.get_block_count()) {
+      hash_sums.push_back(std::async([this, summary = get_summary(collected_block_count_++)] {
+        summary.copy_samples(snapshot_);
+        return summary.get_hash_sum();
+      }));
+    }
+    for (std::future<ColumnHashSum>& hash_sum : hash_sums) {
+      hash_sum_.add_sum(hash_sum.get());
+    }
     return collected_block_count_ < slots_.layout.get_block_count();
   }
   RunOutput take_output() override {

@@ -162,3 +162,8 @@ def test_levitus_ocean_conserves_its_totals_and_has_a_circumpolar_current(tmp_pa
         thickness = np.minimum(dataset["depth"][:, 0], dataset["depth"][:, 1]).filled(0)
         transport = (dataset["u"][0, :in_africa, 0] * thickness[:in_africa]).sum() * 222e3
         assert 80e6 < transport < 250e6 and abs(dataset["uo"][:]).max() < 1
+
+
+def test_digest_is_that_of_earlier_releases(tmp_path):
+    result = run_model(tmp_path, f"--climatology={LEVITUS}", "--refine=2", levels=7)
+    assert get_digest(result) == "9dc3f39bf86063fd8685c5a0d31e05260ad5ef1bb0f9adfa952caab93fa9a951"

@@ -2,6 +2,9 @@
 
 #include <netcdf.h>
 
+#include <array>
+#include <functional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -10,12 +13,16 @@ namespace floe::ocean {
 namespace {
 
 using Attributes = std::vector<std::pair<const char*, std::string>>;
+/// Returns the row with the given index among those of a variable. A row has the length of its last dimension.
+using RowSource = std::function<std::vector<double>(size_t row_index)>;
 
 /// Builds a file. Calls after a failure are harmless, and `close_file` returns the first error.
 class Writer {
  public:
   explicit Writer(const std::filesystem::path& path) : path_(path) {
-    record_status(nc_create(path.c_str(), NC_CLOBBER | NC_64BIT_OFFSET, &id_));
+    size_t buffer_size = size_t{1} << 20;  // By default each block of the file system is a read, a seek and a write.
+    record_status(nc__create(path.c_str(), NC_CLOBBER | NC_64BIT_OFFSET, 0, &buffer_size, &id_));
+    record_status(nc_set_fill(id_, NC_NOFILL, nullptr));  // It would write the file twice.
   }
 
   void add_attributes(int variable, const Attributes& attributes) {
@@ -32,23 +39,25 @@ class Writer {
   int add_axis(const char* name, std::vector<double> values, const Attributes& attributes) {
     int dimension = -1;
     record_status(nc_def_dim(id_, name, values.size(), &dimension));
-    add_variable(name, {dimension}, std::move(values), attributes);
+    dimension_lengths_.push_back(values.size());
+    add_variable(
+        name, {dimension}, [values = std::move(values)](size_t /*row_index*/) { return values; }, attributes);
     return dimension;
   }
 
-  int add_variable(const char* name, const std::vector<int>& dimensions, std::vector<double> values,
+  int add_variable(const char* name, const std::vector<int>& dimensions, RowSource get_row,
                    const Attributes& attributes) {
     int variable = -1;
     record_status(nc_def_var(id_, name, NC_DOUBLE, static_cast<int>(dimensions.size()), dimensions.data(), &variable));
     add_attributes(variable, attributes);
-    variables_.emplace_back(variable, std::move(values));
+    variables_.push_back({variable, dimensions, std::move(get_row)});
     return variable;
   }
 
   Result<> close_file() {
     record_status(nc_enddef(id_));
-    for (const auto& [variable, values] : variables_) {
-      record_status(nc_put_var_double(id_, variable, values.data()));
+    for (const Variable& variable : variables_) {
+      write_variable(variable);
     }
     record_status(nc_close(id_));
     if (status_ != NC_NOERR) {
@@ -58,12 +67,39 @@ class Writer {
   }
 
  private:
+  struct Variable {
+    int id;
+    std::vector<int> dimensions;
+    RowSource get_row;
+  };
+
+  void write_variable(const Variable& variable) {
+    const size_t last_axis = variable.dimensions.size() - 1;
+    std::array<size_t, 4> start{};
+    std::array<size_t, 4> count{1, 1, 1, 1};
+    for (size_t row_index = 0; status_ == NC_NOERR; ++row_index) {
+      size_t quotient = row_index;
+      for (size_t axis = last_axis; axis-- > 0;) {
+        start[axis] = quotient % dimension_lengths_[variable.dimensions[axis]];
+        quotient /= dimension_lengths_[variable.dimensions[axis]];
+      }
+      if (quotient > 0) {
+        return;
+      }
+      const std::vector<double> row = variable.get_row(row_index);
+      count.at(last_axis) = row.size();
+      record_status(nc_put_vara_double(id_, variable.id, start.data(), count.data(), row.data()));
+    }
+  }
+
   void record_status(int status) { status_ = status_ == NC_NOERR ? status : status_; }
 
   std::filesystem::path path_;
   int id_ = -1;
   int status_ = NC_NOERR;
-  std::vector<std::pair<int, std::vector<double>>> variables_;
+  /// By id.
+  std::vector<size_t> dimension_lengths_;
+  std::vector<Variable> variables_;
 };
 
 /// `offset` is 0 for cell centres and 0.5 for faces.
@@ -83,11 +119,19 @@ int add_latitudes(Writer& writer, const char* name, const Grid& grid, double off
   return writer.add_axis(name, values, {{"standard_name", "latitude"}, {"units", "degrees_north"}, {"axis", "Y"}});
 }
 
-std::vector<double> mask_land(const Snapshot& snapshot, std::vector<double> values) {
-  for (size_t cell = 0; cell < values.size(); ++cell) {
-    values[cell] = snapshot.depth[cell] > 0 ? values[cell] : NC_FILL_DOUBLE;
-  }
-  return values;
+/// `values` has a level for each of `level_depths`, on a `grid` of every `spacing`-th column and row of the snapshot.
+RowSource mask_land(const Snapshot& snapshot, std::span<const double> values, const Grid& grid, int spacing,
+                    const std::vector<double>& level_depths) {
+  return [=, &snapshot](size_t row_index) {
+    const int row = static_cast<int>(row_index % grid.row_count);
+    const double level_depth = level_depths[row_index / grid.row_count];
+    std::vector<double> masked(grid.column_count);
+    for (int column = 0; column < grid.column_count; ++column) {
+      const double depth = snapshot.depth[snapshot.grid.get_cell_index(column * spacing, row * spacing)];
+      masked[column] = level_depth < depth ? values[row_index * grid.column_count + column] : NC_FILL_DOUBLE;
+    }
+    return masked;
+  };
 }
 
 void add_volume_fields(Writer& writer, const Snapshot& snapshot, int time) {
@@ -110,15 +154,10 @@ void add_volume_fields(Writer& writer, const Snapshot& snapshot, int time) {
   const int lon_u = add_longitudes(writer, "lon_3d_u", grid, 0.5 / volume.spacing);
   const int lat_v = add_latitudes(writer, "lat_3d_v", grid, 0.5 / volume.spacing);
 
-  const auto add_field = [&](const char* name, int latitude, int longitude, std::vector<double> values,
+  const auto add_field = [&](const char* name, int latitude, int longitude, const std::vector<double>& values,
                              const char* standard_name, const char* units) {
-    for (size_t index = 0; index < values.size(); ++index) {
-      const auto cell = static_cast<int>(index % grid.get_cell_count());
-      const double depth = snapshot.depth[snapshot.grid.get_cell_index(cell % grid.column_count * volume.spacing,
-                                                                       cell / grid.column_count * volume.spacing)];
-      values[index] = depths[index / grid.get_cell_count()] < depth ? values[index] : NC_FILL_DOUBLE;
-    }
-    const int variable = writer.add_variable(name, {time, level_axis, latitude, longitude}, std::move(values),
+    const int variable = writer.add_variable(name, {time, level_axis, latitude, longitude},
+                                             mask_land(snapshot, values, grid, volume.spacing, depths),
                                              {{"standard_name", standard_name}, {"units", units}});
     writer.add_number(variable, "_FillValue", NC_FILL_DOUBLE);
   };
@@ -153,7 +192,7 @@ Result<> write_netcdf(const Snapshot& snapshot, const std::filesystem::path& pat
 
   const auto add_field = [&](const char* name, const std::vector<int>& dimensions, const std::vector<double>& values,
                              const char* standard_name, const char* units) {
-    const int variable = writer.add_variable(name, dimensions, mask_land(snapshot, values),
+    const int variable = writer.add_variable(name, dimensions, mask_land(snapshot, values, snapshot.grid, 1, {0}),
                                              {{"standard_name", standard_name}, {"units", units}});
     writer.add_number(variable, "_FillValue", NC_FILL_DOUBLE);
   };
