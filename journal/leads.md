@@ -7,7 +7,6 @@ Testers and developers (all models) reproduced each of these, or found it in the
 | Area | What happens | Cause |
 |---|---|---|
 | Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
-| Task files | After a checkpoint a step renames a file of 300 MB, rewrites a small one and creates a third. A restore undoes none of them, names them, and the job runs on. A deleted file that a user creates again has the same effect, and is the expected failure in `tests/bindings/test_file_rollback.py`. | A renamed file returns as a copy, so one beyond the log's limit cannot, and `is_removed_file_lost` then keeps every file that could hold its bytes. Renaming it back would need no copy. |
 
 ## Not diagnosed
 

@@ -24,7 +24,6 @@ These are weaker, and may hide a loss:
 | `view-change-alarm` | After seed 54 had failed, it spares a present or former host whose mark is being recorded. | That such a node can die. Its write has not been granted, so it holds nothing, but the record may mark it, and the freeze then fails. The exemption asks the product (`is_recording`), and no test is expected to fail for it. |
 | | It spares the home of a running job, which can now be a mains node with no task. | The death of that node. It was droppable while the home of a job on laptops was a laptop. The manual states the limit. |
 | | A fifth of the deaths instead leave the node its link to the leader. After seed 100878 had failed, its other links return once that leader is replaced. | A node with one link across a change of leader. That a real leader then relays through its predecessor has no test: `test_writer_reaches_only_one_other_node` keeps its leader. |
-| `IncompleteLastRecordIsIgnored` | It truncates the undo log, where it zeroed bytes of the last record. | A torn record of full length, as after a host's crash. No test in src/linux/files damages a record's bytes. |
 
 These are weaker, but hide no loss:
 

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -185,7 +186,6 @@ def test_file_that_the_job_has_changed_through_a_new_link_is_named(cluster, jobs
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/input", f"{jobs.directory}/output"]
 
 
-@pytest.mark.xfail(reason="one removed file that cannot be restored keeps all overwritten files", strict=True)
 def test_file_that_a_user_has_created_again_does_not_keep_an_unrelated_file(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     for name in ("command", "data"):
@@ -194,6 +194,49 @@ def test_file_that_a_user_has_created_again_does_not_keep_an_unrelated_file(clus
     (jobs.directory / "command").write_text("another command\n")
     cluster.run("restore")
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "command")]
+    names = ["command", "command.floe-1", "data"]
+    assert [(jobs.directory / name).read_text() for name in names] == ["another command\n", "1\n", "1\n"]
+
+
+@pytest.mark.parametrize("rotation", [
+    "mv restart restart.old; write restart",
+    "write new; rm restart.old; mv restart restart.old; mv new restart",
+    "mv restart archive/restart; mv archive moved; mkdir archive; write restart; rm restart.old",
+], ids=["rename", "replace", "directory"])
+def test_each_restore_brings_back_the_rotated_restart_files_of_its_cut(cluster, jobs, rotation):
+    def run_in_tree(command):  # The files are sparse, and larger than a log copies.
+        return f"set -e; cd tree; write() {{ date +%N > $1; truncate -s 300M $1; }}; {command}"
+
+    def describe_files():
+        files = {}
+        for path in filter(Path.is_file, (jobs.directory / "tree").rglob("*")):
+            with path.open("rb") as file:
+                status = path.stat()
+                files[path] = (file.read(20), status.st_size, status.st_nlink)
+        return files
+
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "tree/archive").mkdir(parents=True)
+    preparation = run_in_tree("write restart; write restart.old; echo 1 > summary")
+    subprocess.run(preparation, shell=True, check=True, cwd=jobs.directory)
+    earlier_files = describe_files()
+    inode = (jobs.directory / "tree/restart").stat().st_ino
+    command = run_in_tree(f"{rotation}; echo 2 > summary; echo 3 > result")
+    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
+    later_files = describe_files()
+    earlier_cut = cluster.get_status()["last_cut"]
+    cluster.run("pin", earlier_cut)
+    later_cut = cluster.run_json("checkpoint")["cut"]
+    for cut, expected_files in [(earlier_cut, earlier_files), (later_cut, later_files), (earlier_cut, earlier_files)]:
+        cluster.run("restore", "--cut", cut)
+        jobs.wait_for_progress("job")
+        assert describe_files() == expected_files
+        assert cluster.get_job("job")["untruncated_files"] == []
+    assert (jobs.directory / "tree/restart").stat().st_ino == inode
+    cluster.run("unpin", earlier_cut)
+    for _ in range(4):
+        cluster.run("checkpoint")
+    wait_until(lambda: not list(cluster.directory.glob(".floe-undo-*/retained")), "the deleted files have expired")
 
 
 # Each changes the file NAME. The descriptor 900 is one that the node does not have.

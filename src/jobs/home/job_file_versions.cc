@@ -171,7 +171,7 @@ void Job::expire_undo_logs() {
   const FileVersion own_version =
       can_resume(record_.state) || record_.state == wire::JobState::kDone ? get_step_file_version(record_) : UINT64_MAX;
   const FileVersion version = std::min(own_version, cluster_.find_oldest_file_version(record_.id));
-  if (record_.has_files && version > std::exchange(expired_file_version_, version)) {
+  if (may_have_undo_logs(record_) && version > std::exchange(expired_file_version_, version)) {
     wire::ExpireUndoLogsRequestT request;
     request.directories = make_directories(record_);
     request.first_version = version;

@@ -256,7 +256,7 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes, const GroupScope& gr
     capture.jobs.back().is_interrupted_by_cut =
         records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;
     capture.jobs.back().is_output_truncated = job->get_output().get_stored_size() > max_output_size;
-    capture.jobs.back().file_version = records.back().has_files ? get_step_file_version(records.back()) : 0;
+    capture.jobs.back().file_version = may_have_undo_logs(records.back()) ? get_step_file_version(records.back()) : 0;
     if (can_resume(records.back().state)) {
       capture.jobs.back().unflushed_files = job->list_unflushed_files();
       std::ranges::transform(records.back().append_files, std::back_inserter(capture.jobs.back().append_file_hashes),

@@ -16,6 +16,8 @@ std::vector<std::string> list_loaded_paths(const wire::JobRecordT& record);
 /// Returns the path of one of `files`, as "SHA256 PATH", that the job has loaded only with other contents, or else "".
 std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::vector<std::string>& files);
 
+/// A restore takes the record from its cut, which does not know the files that the job opened later.
+inline bool may_have_undo_logs(const wire::JobRecordT& record) { return record.has_files || record.is_restored; }
 /// Call it when the job stops at yields, once `record.tasks` have their positions.
 void add_yielded_steps(wire::JobRecordT& record);
 /// Returns a version that precedes every change of the current step, which a later cut may make the tasks repeat.

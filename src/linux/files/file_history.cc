@@ -55,7 +55,7 @@ class DigestSearch {
 }  // namespace
 
 FileHistory::FileHistory(std::vector<HistoryEntry> entries) : entries_(std::move(entries)) {
-  std::ranges::sort(entries_, {}, [](const HistoryEntry& entry) { return std::pair(entry.version, entry.file.time); });
+  std::ranges::sort(entries_, {}, &HistoryEntry::get_order);
 }
 
 std::span<const HistoryEntry> FileHistory::list_version_entries(FileVersion version) const {
@@ -66,7 +66,8 @@ std::span<const HistoryEntry> FileHistory::list_version_entries(FileVersion vers
 FileOrigin FileHistory::find_origin(FileVersion version) const {
   const std::span<const HistoryEntry> entries = list_version_entries(version);
   const auto has_only_grown = [](const HistoryEntry& entry) {
-    return entry.file.blocks.empty() && entry.file.unsaved_offset == UINT64_MAX && !entry.file.is_removed;
+    return entry.file.blocks.empty() && entry.file.unsaved_offset == UINT64_MAX && !entry.file.is_removed &&
+           !entry.file.reference;
   };
   const auto get_extent = [](const HistoryEntry& entry) {
     return std::pair(entry.file.origin.size, entry.file.origin.mode != 0);
@@ -84,9 +85,20 @@ bool FileHistory::has_removal() const {
   return std::ranges::any_of(entries_, [](const HistoryEntry& entry) { return entry.file.is_removed; });
 }
 
-bool FileHistory::is_original_file(uint64_t identity) const {
+uint64_t FileHistory::get_original_identity() const {
   const std::vector<uint64_t>& identities = entries_.front().file.identities;
-  return !identities.empty() && identities.front() == identity;
+  return identities.empty() ? 0 : identities.front();
+}
+
+const HistoryEntry* FileHistory::find_reference() const {
+  const HistoryEntry* first = nullptr;
+  for (const HistoryEntry& entry : entries_) {
+    if (entry.file.reference && (first == nullptr || (entry.version == first->version &&
+                                                      entry.file.reference->time < first->file.reference->time))) {
+      first = &entry;
+    }
+  }
+  return first;
 }
 
 ContentDigest FileHistory::sum_digests() const {

@@ -10,6 +10,9 @@
 
 namespace floe {
 
+/// A version, and a time within it.
+using HistoryOrder = std::pair<FileVersion, int64_t>;
+
 /// What one log says of a path.
 struct HistoryEntry {
   FileVersion version = 0;
@@ -17,6 +20,8 @@ struct HistoryEntry {
   /// As UndoLog::is_complete.
   bool is_complete = false;
   LoggedFile file;
+
+  HistoryOrder get_order() const { return {version, file.time}; }
 };
 
 /// What the logs from some version on say of one path, and whether that explains the file that is now there.
@@ -32,7 +37,11 @@ class FileHistory {
   /// Whether some entry has one of the ChangeFlags in `flag`.
   bool has_flag(uint64_t flag) const;
   bool has_removal() const;
-  bool is_original_file(uint64_t identity) const;
+  /// Returns 0 if the logs lack it.
+  uint64_t get_original_identity() const;
+  bool is_original_file(uint64_t identity) const { return identity != 0 && identity == get_original_identity(); }
+  /// Returns the first entry that has a reference, or null.
+  const HistoryEntry* find_reference() const;
   ContentDigest sum_digests() const;
 
   /// Whether the job's changes add up to `difference`, the present digest minus the original one.

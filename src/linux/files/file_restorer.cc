@@ -4,101 +4,140 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "base/system_error.h"
 
 namespace floe {
 
-FileRestorer::FileRestorer(const std::string& path, const FileHistory& history, UndoLogWriter& log,
-                           bool must_log_changes)
-    : path_(path), history_(history), log_(log), must_log_changes_(must_log_changes), origin_(history.get_origin()) {
-  for (const HistoryEntry& entry : history.get_entries()) {
-    for (const auto& [offset, block] : entry.file.blocks) {
-      const Block candidate{&entry, block};
-      if (offset < origin_.size) {
-        Block& earliest = blocks_.try_emplace(offset, candidate).first->second;
-        earliest = candidate.get_order() < earliest.get_order() ? candidate : earliest;
-      }
+namespace {
+
+/// Calls `create_file` with PATH.floe-1, PATH.floe-2 and so on, while it fails with EEXIST. Returns the path that it
+/// has created, or else an empty one.
+template <typename Function>
+std::string create_numbered_file(const std::string& path, Function create_file) {
+  for (uint64_t number = 1;; ++number) {
+    std::string numbered_path = fmt::format("{}.floe-{}", path, number);
+    if (create_file(numbered_path.c_str())) {
+      return numbered_path;
+    }
+    if (errno != EEXIST) {
+      return "";
     }
   }
 }
 
-Result<std::string> FileRestorer::read_original_block(const FileDescriptor& file, uint64_t offset) const {
-  const auto block = blocks_.find(offset);
-  if (block == blocks_.end()) {
-    return read_file_range(file.get(), offset, get_block_size(offset));
+/// Creates PATH.floe-N with what `write_contents` writes to its descriptor.
+template <typename Function>
+bool write_numbered_file(const std::string& path, mode_t mode, Function write_contents) {
+  FileDescriptor copy;
+  const std::string copy_path = create_numbered_file(path, [&](const char* name) {
+    copy.reset(::open(name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode & ACCESSPERMS));
+    return static_cast<bool>(copy);
+  });
+  const bool is_written = copy && write_contents(copy) && ::fsync(copy.get()) == 0;
+  if (copy && !is_written) {
+    ::unlink(copy_path.c_str());
   }
-  const FileDescriptor log(::open(block->second.entry->log_path.c_str(), O_RDONLY | O_CLOEXEC));
-  return read_file_range(log.get(), block->second.saved.log_offset,
-                         std::min(block->second.saved.size, get_block_size(offset)));
+  return is_written;
 }
 
-// It also checks that every block beyond the present size was saved.
-bool FileRestorer::has_original_tail(const DirectoryEntry& present) const {
-  const uint64_t tail_offset = origin_.size - std::min(origin_.size, kUndoTailSize);
-  const uint64_t first_offset = std::min(tail_offset, present.get_size());
-  std::string tail;
-  for (uint64_t offset = first_offset - first_offset % kUndoBlockSize; offset < origin_.size;
-       offset += kUndoBlockSize) {
-    const Result<std::string> bytes = read_original_block(present.file, offset);
-    if (!bytes || bytes->size() != get_block_size(offset)) {
-      return false;
-    }
-    tail += bytes->substr(std::min(bytes->size(), std::max(offset, tail_offset) - offset));
-  }
-  return origin_.size == 0 || compute_undo_checksum(tail) == origin_.tail_checksum;
+/// Makes PATH.floe-N another name of the file at `source_path`.
+bool link_numbered_file(const std::string& path, const std::string& source_path) {
+  return !create_numbered_file(path, [&](const char* name) { return ::link(source_path.c_str(), name) == 0; }).empty();
 }
 
-std::optional<ContentDigest> FileRestorer::compare_contents(const DirectoryEntry& present) {
-  std::optional<ContentDigest> difference = digest_file_range(present.file.get(), origin_.size, present.get_size());
-  for (const uint64_t offset : std::views::keys(blocks_)) {
-    const Result<std::string> original = read_original_block(present.file, offset);
-    const Result<std::string> bytes =
-        read_file_range(present.file.get(), offset, present.file ? get_block_size(offset) : 0);
-    if (!difference || !original || !bytes) {
-      return std::nullopt;
-    }
-    if (*bytes != *original) {
-      changed_offsets_.push_back(offset);
-      *difference += digest_bytes(offset, *bytes) - digest_bytes(offset, *original);
-    }
-  }
-  return difference;
+void create_parent_directories(const std::filesystem::path& path) {
+  std::error_code ignored;
+  std::filesystem::create_directories(path.parent_path(), ignored);
+}
+
+}  // namespace
+
+FileRestorer::FileRestorer(const std::string& path, const FileHistory& history, ReferencedFiles& referenced_files,
+                           UndoLogWriter& log, bool must_log_changes)
+    : path_(path),
+      history_(history),
+      referenced_files_(referenced_files),
+      log_(log),
+      must_log_changes_(must_log_changes),
+      original_(history, referenced_files),
+      origin_(original_.get_origin()) {}
+
+bool FileRestorer::was_created_or_overwritten() const {
+  return origin_.mode == 0 || original_.has_destroyed_bytes() ||
+         (present_identity_ != 0 && !history_.is_original_file(present_identity_));
+}
+
+// A hard link that the path had at the cut is restored in place.
+ReferencedFile* FileRestorer::find_present_referenced_file() const {
+  const auto found = referenced_files_.find(present_identity_);
+  return found != referenced_files_.end() && found->second.path == path_ &&
+                 (original_.get_referenced_file() != nullptr || !history_.is_original_file(present_identity_))
+             ? &found->second
+             : nullptr;
 }
 
 bool FileRestorer::check_restorable(bool is_absent) {
-  // An earlier rollback has changed only bytes that the entries before it have saved.
-  const std::vector<HistoryEntry>& entries = history_.get_entries();
-  const auto lacks_bytes = [&](const HistoryEntry& entry) {
-    return entry.file.unsaved_offset < origin_.size && (is_write_version(entry.version) || &entry == &entries.front());
-  };
   const DirectoryEntry present = is_absent ? DirectoryEntry() : open_directory_entry(path_);
   const mode_t mode = present.status.st_mode;
+  const bool is_unknown = mode == 0 && !is_absent && errno != ENOENT && errno != ENOTDIR;
   checked_status_ = present.status;
-  if ((mode == 0 && !is_absent && errno != ENOENT && errno != ENOTDIR) || (S_ISREG(mode) && !present.file) ||
-      std::ranges::any_of(entries, lacks_bytes) || history_.has_foreign_bytes(present.get_size()) ||
-      (mode != 0 && (!S_ISREG(mode) || present.get_size() > 0) && history_.is_foreign_entry(present)) ||
-      !has_original_tail(present)) {
-    return false;
-  }
-  const bool is_extra_name = history_.has_flag(kHasLinked) && present.status.st_nlink > 1 &&
-                             !history_.is_original_file(present.get_identity());
-  if (is_extra_name && origin_.mode == 0) {
+  present_identity_ = present.file ? present.get_identity() : 0;
+  return !is_unknown && (!S_ISREG(mode) || present.file) && !history_.has_foreign_bytes(present.get_size()) &&
+         (mode == 0 || (S_ISREG(mode) && present.get_size() == 0) || !history_.is_foreign_entry(present)) &&
+         (find_present_referenced_file() != nullptr ? original_.is_complete({}) : original_.is_complete(present)) &&
+         check_contents(present);
+}
+
+bool FileRestorer::check_contents(const DirectoryEntry& present) {
+  const bool is_extra_name =
+      history_.has_flag(kHasLinked) && present.status.st_nlink > 1 && !history_.is_original_file(present_identity_);
+  // It returns to its own path as it is.
+  const ReferencedFile* const referenced = find_present_referenced_file();
+  const bool is_intact = referenced != nullptr && referenced->is_intact;
+  if ((is_extra_name && origin_.mode == 0) || (is_intact && history_.is_digest_uncertain())) {
     return true;
   }
-  const std::optional<ContentDigest> difference = compare_contents(present);
-  if (!difference || is_extra_name) {
-    return difference.has_value();
+  std::optional<ContentDigest> difference;
+  bool replaces_bytes = present.get_size() > 0;
+  if (original_.get_referenced_file() == nullptr) {
+    std::optional<OriginalFile::Comparison> comparison = original_.compare_contents(present.file, present.get_size());
+    if (!comparison) {
+      return false;
+    }
+    changed_offsets_ = std::move(comparison->changed_offsets);
+    difference = comparison->difference;
+    replaces_bytes =
+        present.get_size() > origin_.size || (!changed_offsets_.empty() && changed_offsets_[0] < present.get_size());
+  } else if (const std::optional<ContentDigest> original_digest = original_.get_digest()) {
+    difference = digest_file_range(present.file.get(), 0, present.get_size());
+    if (!difference) {
+      return false;
+    }
+    *difference -= *original_digest;
   }
-  const bool replaces_bytes =
-      present.get_size() > origin_.size || (!changed_offsets_.empty() && changed_offsets_[0] < present.get_size());
   // Another program's bytes may have moved on with the file, to a path whose digest then includes them.
-  if ((!replaces_bytes && !history_.has_flag(kHasMoved)) || history_.explains_digest(*difference)) {
+  if (is_extra_name || (!replaces_bytes && !history_.has_flag(kHasMoved)) ||
+      (difference && history_.explains_digest(*difference))) {
     return true;
   }
   is_in_doubt_ = replaces_bytes;
   return history_.is_digest_uncertain() && !(is_in_doubt_ && history_.was_changed_later(present.status));
+}
+
+bool FileRestorer::preserve_original(const std::set<uint64_t>& kept_identities) const {
+  if (history_.has_foreign_bytes(0)) {
+    return false;  // Those were removed with the file, and no log has them.
+  }
+  if (origin_.size == 0 || kept_identities.contains(history_.get_original_identity())) {
+    return true;
+  }
+  const ReferencedFile* const referenced = original_.get_referenced_file();
+  return original_.is_complete({}) &&
+         ((referenced != nullptr && referenced->is_intact && link_numbered_file(path_, referenced->path)) ||
+          write_numbered_file(path_, origin_.mode, [&](const FileDescriptor& copy) {
+            return original_.write_blocks(original_.list_block_offsets(), copy);
+          }));
 }
 
 // The change time would not do, since the removal of another link to the file sets it.
@@ -115,6 +154,7 @@ Result<> FileRestorer::check_unchanged() const {
 Result<> FileRestorer::log_change(FileChange change) {
   change.path = path_;
   change.is_digested = false;
+  change.flags |= is_being_replaced_ ? uint64_t{kIsBeingRestored} : 0;
   const Result<bool> is_saved = log_.record_change(change);
   if (must_log_changes_ && (!is_saved || !*is_saved)) {
     return make_error(ErrorCode::kNoSpace,
@@ -127,37 +167,61 @@ Result<> FileRestorer::log_change(FileChange change) {
 
 // The copy has holes in place of the blocks that the rollback does not change.
 Result<> FileRestorer::keep_replaced_bytes(const DirectoryEntry& present) const {
-  FileDescriptor copy;
-  std::string copy_path;
-  for (uint64_t number = 1; number == 1 || (!copy && errno == EEXIST); ++number) {
-    copy_path = fmt::format("{}.floe-{}", path_, number);
-    copy.reset(
-        ::open(copy_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, present.status.st_mode & ACCESSPERMS));
-  }
-  std::vector<uint64_t> offsets = changed_offsets_;
-  for (uint64_t offset = origin_.size - origin_.size % kUndoBlockSize; offset < present.get_size();
+  const bool is_whole = original_.get_referenced_file() != nullptr || find_present_referenced_file() != nullptr;
+  std::vector<uint64_t> offsets = is_whole ? std::vector<uint64_t>() : changed_offsets_;
+  for (uint64_t offset = is_whole ? 0 : origin_.size - origin_.size % kUndoBlockSize; offset < present.get_size();
        offset += kUndoBlockSize) {
     offsets.push_back(offset);
   }
-  const auto copy_block = [&](uint64_t offset) {
-    const Result<std::string> bytes = read_file_range(present.file.get(), offset, kUndoBlockSize);
-    return bytes && write_file_range(copy.get(), offset, *bytes);
+  const auto copy_blocks = [&](const FileDescriptor& copy) {
+    return std::ranges::all_of(offsets, [&](uint64_t offset) {
+      const Result<std::string> bytes = read_file_range(present.file.get(), offset, kUndoBlockSize);
+      return bytes && write_file_range(copy.get(), offset, *bytes);
+    });
   };
-  if (copy && std::ranges::all_of(offsets, copy_block) && ::fsync(copy.get()) == 0) {
+  if ((is_whole && link_numbered_file(path_, path_)) ||
+      write_numbered_file(path_, present.status.st_mode, copy_blocks)) {
     return Ok{};
   }
-  if (copy) {
-    ::unlink(copy_path.c_str());
+  return make_error(ErrorCode::kConflict, "cannot copy {}", path_);
+}
+
+Result<> FileRestorer::retain_referenced_file() {
+  ReferencedFile* const referenced = find_present_referenced_file();
+  if (referenced == nullptr || (referenced->is_intact && referenced == original_.get_referenced_file())) {
+    return Ok{};
   }
-  return make_error(ErrorCode::kConflict, "cannot copy {} to {}", path_, copy_path);
+  const DirectoryEntry present = open_directory_entry(path_);
+  FLOE_RETURN_IF_ERROR(check_unchanged());
+  if (is_in_doubt_) {
+    FLOE_RETURN_IF_ERROR(keep_replaced_bytes(present));
+  }
+  is_being_replaced_ = true;
+  const uint64_t size = present.get_size();
+  FLOE_RETURN_IF_ERROR(
+      log_change({.end_offset = size, .previous_size = size, .is_removal = true, .is_retention = true}));
+  Result<RetainedFile> retained = retain_file(log_.get_directory(), log_.get_version(), path_, RetentionMode::kRename);
+  FLOE_RETURN_IF_ERROR(retained);
+  referenced->path = retained->path;
+  referenced->retained = *std::move(retained);
+  return Ok{};
 }
 
 Result<> FileRestorer::restore_entry() {
   const DirectoryEntry present = open_directory_entry(path_);
   const mode_t mode = present.status.st_mode;
   FLOE_RETURN_IF_ERROR(check_unchanged());
-  if (is_in_doubt_) {
+  if (is_in_doubt_ && !is_being_replaced_) {
     FLOE_RETURN_IF_ERROR(keep_replaced_bytes(present));
+  }
+  ReferencedFile* const referenced = original_.get_referenced_file();
+  const bool is_in_place = referenced != nullptr && referenced->path == path_;
+  // The log retains a large file that is removed, but would copy one that is overwritten.
+  is_being_replaced_ |= !is_in_place && (referenced != nullptr ||
+                                         (present.get_size() > kMaxCopiedFileSize &&
+                                          !history_.is_original_file(present_identity_) && original_.is_complete({})));
+  if (is_being_replaced_) {
+    changed_offsets_ = original_.list_block_offsets();
   }
   const bool is_same_type =
       compute_entry_identity(mode, present.link_target) == compute_entry_identity(origin_.mode, origin_.link_target);
@@ -166,18 +230,23 @@ Result<> FileRestorer::restore_entry() {
   if (must_restore_attributes_ && origin_.mode != 0) {
     FLOE_RETURN_IF_ERROR(log_change({.previous_size = present.get_size(), .flags = kHasChangedAttributes}));
   }
-  if (mode != 0 && !is_same_type) {
+  if (mode != 0 && (!is_same_type || is_being_replaced_)) {
     FLOE_RETURN_IF_ERROR(remove_entry(present));
   }
-  if (S_ISREG(origin_.mode)) {
-    FLOE_RETURN_IF_ERROR(is_same_type ? restore_contents(present) : restore_contents(DirectoryEntry()));
+  if (referenced != nullptr) {
+    FLOE_RETURN_IF_ERROR(is_in_place ? Ok{} : restore_referenced_file(*referenced));
+  } else if (S_ISREG(origin_.mode)) {
+    FLOE_RETURN_IF_ERROR(is_same_type && !is_being_replaced_ ? restore_contents(present) : restore_contents({}));
   } else if (origin_.mode != 0 && !is_same_type) {
     FLOE_RETURN_IF_ERROR(create_entry());
   }
   // It cancels the digests of the undone changes, also of those that had not finished.
-  if (const ContentDigest sum = history_.sum_digests(); sum != ContentDigest() || is_in_doubt_) {
+  const ContentDigest sum = history_.sum_digests();
+  const bool was_replaced = std::exchange(is_being_replaced_, false);
+  const bool is_sum_inexact = is_in_doubt_ || (was_replaced && history_.has_flag(kHasUnobservedWrites));
+  if (sum != ContentDigest() || is_sum_inexact || was_replaced) {
     FLOE_RETURN_IF_ERROR(log_change({.previous_size = origin_.size,
-                                     .flags = is_in_doubt_ ? uint64_t{kHasUnobservedWrites} : 0,
+                                     .flags = is_sum_inexact ? uint64_t{kHasUnobservedWrites} : 0,
                                      .added_digest = ContentDigest() - sum}));
   }
   if (is_in_doubt_) {
@@ -209,6 +278,20 @@ Result<> FileRestorer::create_entry() {
   return result == 0 ? Result<>(Ok{}) : make_error(ErrorCode::kConflict, "cannot create {}", path_);
 }
 
+// A file that needs changes is copied, since the references of other cuts describe it as it is.
+Result<> FileRestorer::restore_referenced_file(ReferencedFile& file) {
+  if (!file.is_intact || !file.retained) {
+    return restore_contents({});
+  }
+  FLOE_RETURN_IF_ERROR(
+      log_change({.growth = origin_.size, .identity = open_directory_entry(file.path).get_identity()}));
+  create_parent_directories(path_);
+  FLOE_RETURN_IF_ERROR(release_retained_file(*file.retained, path_));
+  file.path = path_;
+  file.retained.reset();
+  return Ok{};
+}
+
 // Replaces the file with a copy if it has taken the place of the original one and is read-only or has other names,
 // which keep it.
 Result<> FileRestorer::separate_from_links(const DirectoryEntry& present, bool is_read_only) const {
@@ -231,7 +314,7 @@ Result<> FileRestorer::restore_contents(const DirectoryEntry& present) {
   }
   for (const uint64_t offset : changed_offsets_) {
     FLOE_RETURN_IF_ERROR(
-        log_change({.offset = offset, .end_offset = offset + get_block_size(offset), .previous_size = size}));
+        log_change({.offset = offset, .end_offset = offset + original_.get_block_size(offset), .previous_size = size}));
   }
   FLOE_RETURN_IF_ERROR(log_change({.offset = origin_.size,
                                    .end_offset = size,
@@ -246,8 +329,7 @@ Result<> FileRestorer::restore_contents(const DirectoryEntry& present) {
     ::chmod(path_.c_str(), S_IRUSR | S_IWUSR);
     must_restore_attributes_ = true;
   }
-  std::error_code ignored;
-  std::filesystem::create_directories(std::filesystem::path(path_).parent_path(), ignored);
+  create_parent_directories(path_);
   const FileDescriptor file(
       ::open(path_.c_str(), O_RDWR | O_CREAT | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) {
@@ -255,13 +337,8 @@ Result<> FileRestorer::restore_contents(const DirectoryEntry& present) {
   }
   const uint64_t identity = read_file_identity(file.get());
   FLOE_RETURN_IF_ERROR(log_change({.previous_size = size, .identity = identity, .flags = kIsBeingRestored}));
-  bool is_written = ::ftruncate(file.get(), static_cast<off_t>(std::min(origin_.size, size))) == 0;
-  for (auto offset = changed_offsets_.begin(); is_written && offset != changed_offsets_.end(); ++offset) {
-    const Result<std::string> bytes = read_original_block(file, *offset);
-    FLOE_RETURN_IF_ERROR(bytes);
-    is_written = write_file_range(file.get(), *offset, *bytes);
-  }
-  if (!is_written || ::fsync(file.get()) != 0) {
+  if (::ftruncate(file.get(), static_cast<off_t>(std::min(origin_.size, size))) != 0 ||
+      !original_.write_blocks(changed_offsets_, file) || ::fsync(file.get()) != 0) {
     return make_system_error("cannot roll back {}", path_);
   }
   return log_change({.previous_size = origin_.size});

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <list>
 #include <ranges>
 #include <set>
 
@@ -58,14 +59,163 @@ std::set<std::string> find_aliased_paths(const std::map<std::string, FileHistory
   return paths;
 }
 
-/// Adds `path` to `named_paths` if `result` is kConflict. Returns any other error.
-Result<> name_conflict(const Result<>& result, const std::string& path, std::set<std::string>& named_paths) {
-  if (result.has_error(ErrorCode::kConflict)) {
-    named_paths.insert(path);
+/// Decides which paths are restored, and then restores them in an order that loses no file if it is cut short.
+class RollbackPlan {
+ public:
+  using Histories = std::map<std::string, FileHistory>;
+
+  /// The arguments outlive this object.
+  RollbackPlan(const Histories& histories, ReferencedFiles& referenced_files, UndoLogWriter& log, bool must_log_changes)
+      : named_paths_(find_aliased_paths(histories)) {
+    for (const auto& [path, history] : histories) {
+      restorers_.emplace_back(path, history, referenced_files, log, must_log_changes);
+    }
+  }
+
+  /// Returns the paths to name.
+  Result<std::vector<std::string>> restore_paths(bool is_listing_only) {
+    select_restorable_paths(is_listing_only);
+    keep_renamed_files();
+    preserve_removed_files();
+    for (auto restorer = restorers_.begin(); restorer != restorers_.end();) {
+      FLOE_RETURN_IF_ERROR(name_conflict(restorer->retain_referenced_file(), *restorer));
+      restorer = named_paths_.contains(restorer->get_path()) ? restorers_.erase(restorer) : std::next(restorer);
+    }
+    FLOE_RETURN_IF_ERROR(restore_entries());
+    return std::vector(named_paths_.begin(), named_paths_.end());
+  }
+
+ private:
+  using Restorers = std::list<FileRestorer>;
+
+  void keep_path(Restorers::iterator restorer) {
+    named_paths_.insert(restorer->get_path());
+    kept_restorers_.splice(kept_restorers_.end(), restorers_, restorer);
+  }
+
+  void select_restorable_paths(bool is_listing_only) {
+    std::set<std::string> replaced_paths;
+    // The paths that are no directory now.
+    std::set<std::string> present_files;
+    for (auto next = restorers_.begin(); next != restorers_.end();) {  // A directory precedes its files.
+      const auto restorer = next++;
+      const std::string& path = restorer->get_path();
+      const FileHistory& history = restorer->get_history();
+      const bool is_absent = has_ancestor(present_files, path);
+      if (is_marker(path, history, replaced_paths)) {
+        restorers_.erase(restorer);
+      } else if (is_listing_only || history.has_flag(kHasUnloggedFiles) || named_paths_.contains(path) ||
+                 has_ancestor(named_paths_, path) || (is_absent && !restorer->check_restorable(true))) {
+        named_paths_.insert(path);
+        is_removed_file_lost_ |= restorer->was_removed();
+        restorers_.erase(restorer);
+      } else if (!is_absent && !restorer->check_restorable(false)) {
+        keep_path(restorer);
+      } else {
+        const mode_t original_mode = restorer->get_origin().mode;
+        if (original_mode == 0 || history.has_removal()) {
+          replaced_paths.insert(path);
+        }
+        if (restorer->get_present_mode() != 0 && !S_ISDIR(restorer->get_present_mode())) {
+          present_files.insert(path);
+        }
+        if (original_mode != 0 && !S_ISDIR(original_mode)) {
+          original_files_.insert(path);
+        }
+        if (original_mode == 0 && is_absent) {
+          restorers_.erase(restorer);
+        }
+      }
+    }
+  }
+
+  /// A file that has left a path that is not restored stays where it is, so that path is not restored either.
+  void keep_renamed_files() {
+    std::multimap<uint64_t, Restorers::iterator> restorers_by_identity;
+    for (auto restorer = restorers_.begin(); restorer != restorers_.end(); ++restorer) {
+      const uint64_t identity = restorer->get_present_identity();
+      if (identity != 0 && !restorer->get_history().is_original_file(identity)) {
+        restorers_by_identity.emplace(identity, restorer);
+      }
+    }
+    for (const FileRestorer& kept : kept_restorers_) {  // It grows.
+      if (!kept.get_history().has_flag(kHasMoved)) {
+        continue;
+      }
+      for (const HistoryEntry& entry : kept.get_history().get_entries()) {
+        for (const uint64_t identity : entry.file.identities) {
+          while (const auto node = restorers_by_identity.extract(identity)) {
+            keep_path(node.mapped());
+          }
+        }
+      }
+    }
+  }
+
+  /// If the bytes of a removed file are lost, any file that was created or overwritten may hold their only copy.
+  void preserve_removed_files() {
+    std::set<uint64_t> kept_identities;
+    for (const FileRestorer& kept : kept_restorers_) {
+      kept_identities.insert(kept.get_present_identity());
+    }
+    for (const FileRestorer& kept : kept_restorers_) {
+      is_removed_file_lost_ |= kept.was_removed() && !kept.preserve_original(kept_identities);
+    }
+    for (auto next = restorers_.begin(); is_removed_file_lost_ && next != restorers_.end();) {
+      if (const auto restorer = next++; restorer->was_created_or_overwritten()) {
+        keep_path(restorer);
+      }
+    }
+  }
+
+  /// Names the path if `result` is kConflict. Returns any other error.
+  Result<> name_conflict(const Result<>& result, const FileRestorer& restorer) {
+    if (result.has_error(ErrorCode::kConflict)) {
+      named_paths_.insert(restorer.get_path());
+      return Ok{};
+    }
+    return result;
+  }
+
+  Result<> restore_entry(FileRestorer& restorer) {
+    const bool must_keep = has_ancestor(named_paths_, restorer.get_path());
+    return name_conflict(must_keep ? make_error(ErrorCode::kConflict, "") : restorer.restore_entry(), restorer);
+  }
+
+  // A directory is emptied before a file returns to its place. Other deletions come last, so that no failure leaves a
+  // renamed file under neither of its names.
+  Result<> restore_entries() {
+    const auto is_below_file = [&](const FileRestorer& restorer) {
+      return has_ancestor(original_files_, restorer.get_path());
+    };
+    for (FileRestorer& restorer : restorers_ | std::views::reverse) {
+      if (is_below_file(restorer)) {
+        FLOE_RETURN_IF_ERROR(restore_entry(restorer));
+      }
+    }
+    for (FileRestorer& restorer : restorers_) {
+      if (restorer.get_origin().mode != 0 && !is_below_file(restorer)) {
+        FLOE_RETURN_IF_ERROR(restore_entry(restorer));
+      }
+    }
+    for (FileRestorer& restorer : restorers_ | std::views::reverse) {
+      if (!is_below_file(restorer)) {
+        FLOE_RETURN_IF_ERROR(restorer.get_origin().mode == 0 ? restore_entry(restorer)
+                                                             : name_conflict(restorer.restore_attributes(), restorer));
+      }
+    }
     return Ok{};
   }
-  return result;
-}
+
+  /// By path.
+  Restorers restorers_;
+  /// Of the paths that have been examined and are left as they are.
+  Restorers kept_restorers_;
+  std::set<std::string> named_paths_;
+  /// The paths that were no directory at the cut.
+  std::set<std::string> original_files_;
+  bool is_removed_file_lost_ = false;
+};
 
 }  // namespace
 
@@ -73,73 +223,14 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
   const std::vector<fs::path> directories = list_undo_directories(configured_directory, rollback.location);
   const Result<std::map<std::string, FileHistory>> histories = read_file_histories(directories, rollback);
   FLOE_RETURN_IF_ERROR(histories);
+  Result<ReferencedFiles> referenced_files =
+      rollback.is_listing_only ? ReferencedFiles() : find_referenced_files(directories, *histories);
+  FLOE_RETURN_IF_ERROR(referenced_files);
   UndoLogWriter log(
       directories.front(), rollback.own_version,
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
-  std::set<std::string> named_paths = find_aliased_paths(*histories);
-  std::set<std::string> replaced_paths;
-  // The paths that are no directory now, and those that were none at the cut.
-  std::set<std::string> present_files;
-  std::set<std::string> original_files;
-  std::vector<FileRestorer> restorers;
-  bool is_removed_file_lost = false;
-  for (const auto& [path, history] : *histories) {  // A directory precedes its files.
-    if (is_marker(path, history, replaced_paths)) {
-      continue;
-    }
-    FileRestorer restorer(path, history, log, rollback.must_log_changes);
-    const bool is_absent = has_ancestor(present_files, path);
-    if (rollback.is_listing_only || history.has_flag(kHasUnloggedFiles) || named_paths.contains(path) ||
-        has_ancestor(named_paths, path) || !restorer.check_restorable(is_absent)) {
-      named_paths.insert(path);
-      is_removed_file_lost |= restorer.was_removed();
-      continue;
-    }
-    const mode_t original_mode = restorer.get_origin().mode;
-    if (original_mode == 0 || history.has_removal()) {
-      replaced_paths.insert(path);
-    }
-    if (restorer.get_present_mode() != 0 && !S_ISDIR(restorer.get_present_mode())) {
-      present_files.insert(path);
-    }
-    if (original_mode != 0 && !S_ISDIR(original_mode)) {
-      original_files.insert(path);
-    }
-    if (original_mode != 0 || !is_absent) {
-      restorers.push_back(std::move(restorer));
-    }
-  }
-  const auto restore_entry = [&](FileRestorer& restorer) {
-    // Any file that was created or overwritten may hold the only copy of a removed one.
-    const bool must_keep = (is_removed_file_lost && (restorer.get_origin().mode == 0 || restorer.has_saved_blocks())) ||
-                           has_ancestor(named_paths, restorer.get_path());
-    return name_conflict(must_keep ? make_error(ErrorCode::kConflict, "") : restorer.restore_entry(),
-                         restorer.get_path(), named_paths);
-  };
-  // A directory is emptied before a file returns to its place. Other deletions come last, so that no failure leaves a
-  // renamed file under neither of its names.
-  const auto is_below_file = [&](const FileRestorer& restorer) {
-    return has_ancestor(original_files, restorer.get_path());
-  };
-  for (FileRestorer& restorer : restorers | std::views::reverse) {
-    if (is_below_file(restorer)) {
-      FLOE_RETURN_IF_ERROR(restore_entry(restorer));
-    }
-  }
-  for (FileRestorer& restorer : restorers) {
-    if (restorer.get_origin().mode != 0 && !is_below_file(restorer)) {
-      FLOE_RETURN_IF_ERROR(restore_entry(restorer));
-    }
-  }
-  for (FileRestorer& restorer : restorers | std::views::reverse) {
-    if (is_below_file(restorer)) {
-      continue;
-    }
-    FLOE_RETURN_IF_ERROR(restorer.get_origin().mode == 0
-                             ? restore_entry(restorer)
-                             : name_conflict(restorer.restore_attributes(), restorer.get_path(), named_paths));
-  }
-  return std::vector(named_paths.begin(), named_paths.end());
+  return RollbackPlan(*histories, *referenced_files, log, rollback.must_log_changes)
+      .restore_paths(rollback.is_listing_only);
 }
 
 void expire_undo_logs(const fs::path& configured_directory, const UndoLogLocation& location,
@@ -150,6 +241,7 @@ void expire_undo_logs(const fs::path& configured_directory, const UndoLogLocatio
         ::unlink(path.c_str());
       }
     }
+    expire_retained_files(directory, first_version);
     ::rmdir(directory.c_str());
   }
 }

@@ -1,6 +1,7 @@
 #include "linux/files/file_rollback.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -78,6 +79,25 @@ class FileRollbackTest : public testing::Test {
     fs::rename(get_path(name), get_path(new_name));
   }
 
+  void remove_file(const std::string& name, size_t task_index = 0) {
+    log_change(name, {.end_offset = UINT64_MAX, .is_removal = true}, task_index);
+    fs::remove(get_path(name));
+  }
+
+  /// Returns the contents of the new file.
+  std::string rotate_restart_file(char value) {
+    if (read_file("restart")) {
+      rename_file("restart", "restart.old");
+    }
+    std::string bytes(3 * kUndoBlockSize, value);
+    write_file("restart", 0, bytes);
+    return bytes;
+  }
+
+  fs::path get_last_log_path() const {
+    return list_undo_logs(list_undo_directories({}, location).front())->rbegin()->second;
+  }
+
   Paths roll_back(FileVersion version) {
     const Result<Paths> paths = roll_back_files({}, {location, version, take_cut(), false, true});
     EXPECT_TRUE(paths) << paths.error().message;
@@ -86,11 +106,49 @@ class FileRollbackTest : public testing::Test {
 
   const TemporaryDirectory temporary_directory;
   const fs::path directory = fs::canonical(temporary_directory.get_path());
-  const UndoLogLocation location{7, directory};
+  UndoLogLocation location{7, directory};
   UndoLogWriter::Limits limits;
   uint32_t epoch = 0;
   std::array<std::optional<UndoLogWriter>, kTaskCount> logs;
 };
+
+TEST_F(FileRollbackTest, EveryCutOfABranchingHistoryGetsItsLargeFilesBack) {
+  const Paths names{"first", "second", "third"};
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.
+  std::vector<std::pair<FileVersion, Paths>> cuts;
+  const auto read_files = [&] {
+    Paths descriptions;
+    for (const std::string& name : names) {
+      const DirectoryEntry entry = open_directory_entry(get_path(name));
+      const Result<std::string> header = read_file_range(entry.file.get(), 0, entry.file ? 20 : 0);
+      descriptions.push_back(fmt::format("{} {}", entry.get_size(), *header));
+    }
+    return descriptions;
+  };
+  for (int round = 0; round < 60; ++round) {
+    cuts.emplace_back(take_cut(), read_files());
+    for (int count = 0; count < 4; ++count) {
+      const size_t name_index = random() % names.size();
+      const std::string& name = names[name_index];
+      if (!fs::exists(get_path(name))) {
+        write_file(name, 0, fmt::to_string(random()));
+        if (const uint64_t size = kMaxCopiedFileSize + 1; random() % 4 != 0) {  // It is sparse.
+          log_change(name, {.offset = size, .end_offset = UINT64_MAX, .growth = size - read_file(name)->size()});
+          fs::resize_file(get_path(name), size);
+        }
+      } else if (random() % 4 == 0) {
+        remove_file(name);
+      } else {
+        rename_file(name, names[(name_index + 1 + random() % 2) % names.size()]);
+      }
+    }
+    if (random() % 2 == 0) {
+      const auto& [version, files] = cuts[random() % cuts.size()];
+      ASSERT_EQ(roll_back(version), Paths()) << "round " << round;
+      ASSERT_EQ(read_files(), files) << "round " << round;
+    }
+  }
+}
 
 TEST_F(FileRollbackTest, EveryCutOfABranchingHistoryGetsItsFilesBack) {
   const Paths names{"first", "second"};
@@ -218,17 +276,100 @@ TEST_F(FileRollbackTest, FileThatAnotherProgramHasCreatedAtTheOldPathOfARenamedO
   EXPECT_EQ(read_file("new"), "records of the job\n");
 }
 
-TEST_F(FileRollbackTest, RenamedFileThatWasTooLargeToSaveIsKept) {
-  const std::string bytes(3 * kUndoBlockSize, 'x');
-  write_file("old", 0, bytes);
+class RotationRollbackTest : public FileRollbackTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RotationRollbackTest, FilesThatAreTooLargeToCopyAreRenamedBack) {
+  limits = {.file_bytes = kUndoBlockSize, .digested_bytes = GetParam() ? UINT64_MAX : 0};
+  const std::string old_bytes = rotate_restart_file('a');
+  const std::string bytes = rotate_restart_file('b');
   write_file("log", 0, "first\n");
-  limits.file_bytes = kUndoBlockSize;
+  const std::array identities{read_identity("restart"), read_identity("restart.old")};
   const FileVersion version = take_cut();
-  rename_file("old", "new");
-  write_file("log", 6, "second\n");
-  EXPECT_EQ(roll_back(version), (Paths{get_path("new"), get_path("old")}));
-  EXPECT_TRUE(read_file("new") == bytes);
+  rotate_restart_file('c');
+  EXPECT_EQ(fs::hard_link_count(get_path("restart.old")), 1);
+  const std::string later_bytes = rotate_restart_file('d');
+  write_file("log", 0, "later\n");
+  // Without digests, nothing shows that only the job has written the files that are replaced.
+  EXPECT_EQ(roll_back(version), (GetParam() ? Paths() : Paths{get_path("restart"), get_path("restart.old")}));
+  EXPECT_TRUE(read_file("restart.floe-1") == (GetParam() ? std::nullopt : std::optional(later_bytes)));
+  EXPECT_TRUE(read_file("restart") == bytes && read_file("restart.old") == old_bytes);
+  EXPECT_EQ((std::array{read_identity("restart"), read_identity("restart.old")}), identities);
+  EXPECT_EQ(fs::hard_link_count(get_path("restart")), 1);
   EXPECT_EQ(read_file("log"), "first\n");
+  expire_undo_logs({}, location, UINT64_MAX);
+  EXPECT_FALSE(fs::exists(list_undo_directories({}, location).front()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Digests, RotationRollbackTest, testing::Bool());
+
+TEST_F(FileRollbackTest, LargeInputsAreRenamedBackWithoutReadingThem) {
+  limits = {.file_bytes = kUndoBlockSize, .digested_bytes = 0};
+  const std::string old_bytes = rotate_restart_file('a');
+  const std::string bytes = rotate_restart_file('b');
+  const FileVersion version = take_cut();
+  remove_file("restart.old");
+  rename_file("restart", "consumed");
+  EXPECT_EQ(roll_back(version), Paths());
+  EXPECT_TRUE(read_file("restart") == bytes && read_file("restart.old") == old_bytes && !read_file("consumed"));
+}
+
+TEST_F(FileRollbackTest, LargeFileThatWasChangedAndThenRenamedIsRestoredInEveryCut) {
+  limits.file_bytes = kUndoBlockSize;
+  const std::string bytes = rotate_restart_file('a');
+  const FileVersion version = take_cut();
+  write_file("restart", 0, "header");
+  write_file("restart", bytes.size(), "record");
+  rename_file("restart", "archive");
+  write_file("archive", bytes.size() + 6, "trailer");
+  const std::optional<std::string> later_bytes = read_file("archive");
+  const FileVersion later_version = take_cut();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(roll_back(version), Paths());
+    EXPECT_TRUE(read_file("restart") == bytes && !read_file("archive"));
+    EXPECT_EQ(roll_back(later_version), Paths());
+    EXPECT_TRUE(read_file("archive") == later_bytes && !read_file("restart"));
+  }
+}
+
+TEST_F(FileRollbackTest, LargeFileThatWasOverwrittenAfterItsRenameIsKeptWithoutUnrelatedFiles) {
+  limits.file_bytes = kUndoBlockSize;
+  std::string bytes = rotate_restart_file('a');
+  write_file("log", 0, "first\n");
+  const FileVersion version = take_cut();
+  rename_file("restart", "archive");
+  write_file("archive", 0, "header");
+  write_file("log", 0, "later\n");
+  EXPECT_EQ(roll_back(version), (Paths{get_path("archive"), get_path("restart")}));
+  EXPECT_TRUE(read_file("archive") == bytes.replace(0, 6, "header"));
+  EXPECT_EQ(read_file("log"), "first\n");
+}
+
+TEST_F(FileRollbackTest, NewFileIsKeptIfItMayHoldTheOnlyCopyOfALostOne) {
+  limits.file_bytes = kUndoBlockSize;
+  rotate_restart_file('a');
+  const FileVersion version = take_cut();
+  write_file("restart.gz", 0, "compressed");
+  remove_file("restart");
+  fs::remove_all(list_undo_directories({}, location).front() / "retained");
+  EXPECT_EQ(roll_back(version), (Paths{get_path("restart"), get_path("restart.gz")}));
+  EXPECT_EQ(read_file("restart.gz"), "compressed");
+}
+
+TEST_F(FileRollbackTest, DeletedFileWhosePathIsTakenReturnsUnderAnotherName) {
+  limits.file_bytes = kUndoBlockSize;
+  const std::string bytes = rotate_restart_file('a');
+  write_file("command", 0, "first\n");
+  const FileVersion version = take_cut();
+  write_file("result", 0, "result\n");
+  for (const char* name : {"command", "restart"}) {
+    remove_file(name);
+    std::ofstream(get_path(name)) << "another file\n";
+  }
+  EXPECT_EQ(roll_back(version), (Paths{get_path("command"), get_path("restart")}));
+  expire_undo_logs({}, location, UINT64_MAX);
+  EXPECT_EQ(read_file("command"), "another file\n");
+  EXPECT_EQ(read_file("command.floe-1"), "first\n");
+  EXPECT_TRUE(read_file("restart.floe-1") == bytes && !read_file("result"));
 }
 
 TEST_F(FileRollbackTest, IncompleteLastRecordIsIgnored) {
@@ -236,10 +377,23 @@ TEST_F(FileRollbackTest, IncompleteLastRecordIsIgnored) {
   const FileVersion version = take_cut();
   write_file("log", 6, "second\n");
   log_change("log", {.end_offset = 1, .is_digested = false});
-  const fs::path log_path = list_undo_logs(list_undo_directories({}, location).front())->rbegin()->second;
+  const fs::path log_path = get_last_log_path();
   fs::resize_file(log_path, read_file(log_path)->rfind("second\n"));
   EXPECT_EQ(roll_back(version), Paths());
   EXPECT_EQ(read_file("log"), "first\n");
+}
+
+// A host's crash can leave the size of the log, but not its last sectors. The change of that record has not begun.
+TEST_F(FileRollbackTest, TornLastRecordOfFullLengthIsIgnored) {
+  const std::string bytes = "header\n" + std::string(2 * kUndoTailSize, 'x');
+  write_file("log", 0, bytes);
+  const FileVersion version = take_cut();
+  write_file("log", bytes.size(), "second\n");
+  log_change("log", {.end_offset = 1, .is_digested = false});
+  const fs::path log_path = get_last_log_path();
+  overwrite_file(log_path, read_file(log_path)->rfind("header\n"), std::string(7, '\0'));
+  EXPECT_EQ(roll_back(version), Paths());
+  EXPECT_EQ(read_file("log"), bytes);
 }
 
 TEST_F(FileRollbackTest, ExpiryKeepsLaterLogsAndFinallyRemovesTheDirectory) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 #include <cstring>
+#include <random>
 
 #include "base/hash.h"
 #include "base/system_error.h"
@@ -31,6 +32,8 @@ void apply_record(const UndoRecordHeader& header, std::string_view data, uint64_
     file.identities.push_back(header.value);
   } else if (header.kind == UndoRecordKind::kUnsaved) {
     file.unsaved_offset = header.value;
+  } else if (header.kind == UndoRecordKind::kReference) {
+    data.copy(reinterpret_cast<char*>(&file.reference.emplace()), sizeof(FileReference));
   } else if (header.kind == UndoRecordKind::kUnfinished) {
     auto& digests = file.unfinished_changes.emplace_back(data.size() / sizeof(ContentDigest));
     data.copy(reinterpret_cast<char*>(digests.data()), digests.size() * sizeof(ContentDigest));
@@ -107,6 +110,24 @@ bool write_file_range(int descriptor, uint64_t offset, std::string_view bytes) {
     offset += count;
   }
   return true;
+}
+
+bool sync_directory(const fs::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return !directory || ::fsync(directory.get()) == 0 || errno == EINVAL;
+}
+
+uint64_t find_device(fs::path path) {
+  struct stat status {};
+  while (::lstat(path.c_str(), &status) != 0 && path.has_relative_path()) {
+    path = path.parent_path();
+  }
+  return status.st_dev;
+}
+
+std::string make_undo_file_name(FileVersion version) {
+  std::random_device entropy;
+  return fmt::format("{}-{:08x}{:08x}", version, entropy(), entropy());
 }
 
 std::vector<fs::path> list_undo_directories(const fs::path& configured_directory, const UndoLogLocation& location) {

@@ -2,7 +2,8 @@
 // the job's log directory, which every machine that shares the job's files can read.
 //
 // A record is durable before the change that it undoes begins. So for each block of a file, the earliest copy in the
-// logs from some version on is that block's contents at the start of that version.
+// logs from some version on is that block's contents at the start of that version. A file that is deleted or
+// renamed and too large to copy is not saved: the log has a *reference* to it, and a rollback renames it back.
 #pragma once
 
 #include <sys/stat.h>
@@ -11,6 +12,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <ratio>
 #include <string>
 #include <vector>
 
@@ -34,6 +36,10 @@ uint32_t compute_undo_checksum(std::string_view bytes);
 Result<std::string> read_file_range(int descriptor, uint64_t offset, uint64_t size);
 /// Sets errno on failure.
 bool write_file_range(int descriptor, uint64_t offset, std::string_view bytes);
+/// Some file systems cannot sync a directory, which is no failure.
+bool sync_directory(const std::filesystem::path& path);
+/// Returns the device of `path`, or of its nearest ancestor that exists.
+uint64_t find_device(std::filesystem::path path);
 
 /// What is at a path. It does not follow a symbolic link.
 struct DirectoryEntry {
@@ -47,6 +53,8 @@ struct DirectoryEntry {
   uint64_t get_identity() const;
   /// 0 for anything but a regular file.
   uint64_t get_size() const { return S_ISREG(status.st_mode) ? status.st_size : 0; }
+  /// In nanoseconds since 1970.
+  int64_t get_modification_time() const { return status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec; }
 };
 
 /// Returns an absent entry if the path cannot be examined. Then errno has the reason.
@@ -58,6 +66,8 @@ uint64_t compute_entry_identity(mode_t mode, std::string_view link_target = {});
 /// empty.
 std::vector<std::filesystem::path> list_undo_directories(const std::filesystem::path& configured_directory,
                                                          const UndoLogLocation& location);
+/// Returns a new name VERSION-RANDOM.
+std::string make_undo_file_name(FileVersion version);
 /// Returns the paths of the logs in `directory`, by their versions.
 Result<std::multimap<FileVersion, std::filesystem::path>> list_undo_logs(const std::filesystem::path& directory);
 
@@ -85,6 +95,17 @@ struct SavedBlock {
   /// Its range in the log.
   uint64_t log_offset = 0;
   uint64_t size = 0;
+};
+
+/// A file as it was when it left its path. It stays at another path of the job, or as a retained file. It is stored.
+struct FileReference {
+  /// As in SavedBlock.
+  int64_t time = 0;
+  uint64_t identity = 0;
+  uint64_t size = 0;
+  int64_t modification_time = 0;
+  uint64_t has_digest = 0;
+  ContentDigest digest;
 };
 
 /// The bits of ChangeSummary::flags.
@@ -139,6 +160,8 @@ struct LoggedFile {
   std::vector<uint64_t> identities;
   /// By offset.
   std::map<uint64_t, SavedBlock> blocks;
+  /// It stands for the original bytes that `blocks` lack.
+  std::optional<FileReference> reference;
   /// A signal may have ended the last call of each thread at any page boundary. For each such call, the part of
   /// `summary.digest` that follows each of those boundaries.
   std::vector<std::vector<ContentDigest>> unfinished_changes;

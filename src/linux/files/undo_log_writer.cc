@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
-#include <random>
 
 #include "base/system_error.h"
 #include "linux/disk/mount_table.h"
+#include "linux/files/retained_files.h"
 #include "linux/files/undo_record.h"
 
 namespace floe {
@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 /// A step may create thousands of files. A crash leaves at most those of this period in place.
 constexpr Duration kCreationSyncPeriod = 1s;
-/// Saved blocks take at most this share of the free space.
+/// Saved blocks and retained files take at most this share of the free space.
 constexpr uint64_t kFreeSpaceDivisor = 2;
 /// The kernel checks for a fatal signal before each page of a write.
 constexpr uint64_t kWriteUnitSize = 4096;
@@ -46,32 +46,28 @@ std::string format_record(UndoRecordKind kind, const std::string& path, uint64_t
   return record;
 }
 
-/// Some file systems cannot sync a directory.
-bool sync_directory(const fs::path& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return !directory || ::fsync(directory.get()) == 0 || errno == EINVAL;
-}
-
 bool is_on_file_server(const std::string& path) {
   const Result<std::vector<Mount>> mounts = read_mount_table();
   const Mount* const mount = mounts ? find_mount(*mounts, path) : nullptr;
   return mount != nullptr && mount->kind == FileSystemKind::kRemote;
 }
 
-/// Returns the device of `path`, or of its nearest ancestor that exists.
-uint64_t find_device(fs::path path) {
-  struct stat status {};
-  while (::lstat(path.c_str(), &status) != 0 && path.has_relative_path()) {
-    path = path.parent_path();
-  }
-  return status.st_dev;
+/// Whether `byte_count` exceeds the share of the free space on the file system of `file`, once `freed_size` is free
+/// too.
+bool exceeds_free_space(const FileDescriptor& file, uint64_t byte_count, uint64_t freed_size) {
+  struct statvfs space {};
+  return ::fstatvfs(file.get(), &space) == 0 && space.f_blocks != 0 &&
+         byte_count > (space.f_bavail * space.f_frsize + freed_size) / kFreeSpaceDivisor;
 }
 
-/// Returns what each page of `change` adds to the digest of the file at `path`, or nothing if that is unknown.
-std::optional<std::vector<ContentDigest>> digest_change(const std::string& path, const FileChange& change) {
+bool takes_file_from_path(const FileChange& change) { return change.is_removal || !change.source_path.empty(); }
+
+/// As UndoLogWriter::digest_change.
+std::optional<std::vector<ContentDigest>> digest_changed_range(const FileChange& change) {
   const uint64_t old_end_offset = std::min(change.end_offset, change.previous_size);
-  const FileDescriptor file(
-      change.offset < old_end_offset ? ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC) : -1);
+  const FileDescriptor file(change.offset < old_end_offset
+                                ? ::open(change.path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC)
+                                : -1);
   if (!change.read_new_bytes) {
     const std::optional<ContentDigest> old_digest = digest_file_range(file.get(), change.offset, old_end_offset);
     return old_digest ? std::optional(std::vector{change.added_digest - *old_digest}) : std::nullopt;
@@ -115,8 +111,7 @@ void UndoLogWriter::start_writeback() {
 }
 
 Result<> UndoLogWriter::create_log() {
-  std::random_device entropy;
-  const fs::path path = directory_ / fmt::format("{}-{:08x}{:08x}", version_, entropy(), entropy());
+  const fs::path path = directory_ / make_undo_file_name(version_);
   // An expiry may remove the empty directory between the two calls.
   for (int attempt = 0; !log_ && attempt < 2; ++attempt) {
     if (::mkdir(directory_.c_str(), 0700) != 0 && errno != EEXIST) {
@@ -159,7 +154,7 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
                         .mode = status.st_mode,
                         .user_id = status.st_uid,
                         .group_id = status.st_gid,
-                        .modification_time = status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec};
+                        .modification_time = entry.get_modification_time()};
   const uint64_t tail_size = std::min(origin.size, kUndoTailSize);
   const Result<std::string> tail = read_file_range(entry.file.get(), origin.size - tail_size, tail_size);
   origin.tail_checksum = compute_undo_checksum(tail ? *tail : "");
@@ -177,11 +172,8 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
 
 Result<> UndoLogWriter::save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets) {
   const uint64_t byte_count = std::min(offsets.size() * kUndoBlockSize, file.original_size);
-  struct statvfs space {};
   if ((file.saved_offsets.size() + offsets.size()) * kUndoBlockSize > limits_.file_bytes ||
-      log_size_ + byte_count > limits_.log_bytes ||
-      (::fstatvfs(log_.get(), &space) == 0 && space.f_blocks != 0 &&
-       byte_count > space.f_bavail * space.f_frsize / kFreeSpaceDivisor)) {
+      log_size_ + byte_count > limits_.log_bytes || exceeds_free_space(log_, byte_count, 0)) {
     return make_error(ErrorCode::kNoSpace, "the undo log has no room for {} bytes of {}", byte_count, path);
   }
   const FileDescriptor source(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -197,6 +189,41 @@ Result<> UndoLogWriter::save_blocks(const std::string& path, FileState& file, co
   return Ok{};
 }
 
+// A renamed file gets no second link, which programs such as gzip would refuse.
+Result<> UndoLogWriter::retain_if_deleted(const FileChange& change, const DirectoryEntry& entry) const {
+  if ((change.flags & kHasMoved) != 0 || change.is_retention) {
+    return Ok{};
+  }
+  const uint64_t allocated_size = entry.status.st_blocks * S_BLKSIZE;
+  if (exceeds_free_space(entry.file, allocated_size, allocated_size)) {
+    return make_error(ErrorCode::kNoSpace, "the job may need the {} bytes of {}", allocated_size, change.path);
+  }
+  FLOE_RETURN_IF_ERROR(retain_file(directory_, version_, change.path, RetentionMode::kLink));
+  return Ok{};
+}
+
+Result<> UndoLogWriter::record_reference(FileState& file, const FileChange& change) {
+  const DirectoryEntry entry = open_directory_entry(change.path);
+  if (!entry.file) {
+    return make_system_error("cannot open {}", change.path);
+  }
+  FileReference reference{.time = read_wall_time(),
+                          .identity = entry.get_identity(),
+                          .size = entry.get_size(),
+                          .modification_time = entry.get_modification_time()};
+  FLOE_RETURN_IF_ERROR(retain_if_deleted(change, entry));
+  referenced_identities_.insert(reference.identity);
+  if (const std::optional<ContentDigest> digest = digest_whole_file(change.path, reference.size)) {
+    reference.has_digest = 1;
+    reference.digest = *digest;
+  } else {
+    file.summary.flags |= kHasUnobservedWrites;
+  }
+  FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kReference, change.path, 0, get_bytes(reference)));
+  file.original_size = 0;
+  return Ok{};
+}
+
 Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange& change) {
   const uint64_t end_offset = std::min(change.end_offset, file.original_size);
   std::vector<uint64_t> offsets;
@@ -209,7 +236,20 @@ Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange
     }
   }
   must_sync_ |= !offsets.empty();
-  if (!offsets.empty() && !save_blocks(change.path, file, offsets)) {
+  const auto add_reference = [&] {
+    return takes_file_from_path(change) && file.unsaved_offset == UINT64_MAX && record_reference(file, change);
+  };
+  // A copy stays valid whatever happens to the file later.
+  const bool is_large = offsets.size() * kUndoBlockSize > kMaxCopiedFileSize;
+  if (offsets.empty()) {
+    if (takes_file_from_path(change) && !referenced_identities_.empty()) {
+      if (const DirectoryEntry entry = open_directory_entry(change.path);
+          referenced_identities_.contains(entry.get_identity())) {
+        std::ignore = retain_if_deleted(change, entry);  // Otherwise a rollback names its original path.
+      }
+    }
+  } else if (!(is_large && add_reference()) && !save_blocks(change.path, file, offsets) &&
+             !(!is_large && add_reference())) {
     FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kUnsaved, change.path, change.offset));
     file.unsaved_offset = change.offset;
   }
@@ -225,14 +265,35 @@ Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange
   return Ok{};
 }
 
+std::optional<ContentDigest> UndoLogWriter::digest_whole_file(const std::string& path, uint64_t size) {
+  const auto [digest, is_new] = whole_file_digests_.try_emplace(path);
+  if (is_new) {
+    const DirectoryEntry entry = open_directory_entry(path);
+    const uint64_t counted_size = referenced_identities_.contains(entry.get_identity()) ? size : 0;
+    if (counted_size <= limits_.digested_bytes - digested_byte_count_) {
+      digested_byte_count_ += counted_size;
+      digest->second = digest_file_range(entry.file.get(), 0, size);
+    }
+  }
+  return digest->second;
+}
+
+std::optional<std::vector<ContentDigest>> UndoLogWriter::digest_change(const FileChange& change) {
+  if (!takes_file_from_path(change) || change.previous_size == 0) {
+    return digest_changed_range(change);
+  }
+  const std::optional<ContentDigest> digest = digest_whole_file(change.path, change.previous_size);
+  return digest ? std::optional(std::vector{change.added_digest - *digest}) : std::nullopt;
+}
+
 // The time of a rename must not grow with the size of data that the job has not written.
-FileChange UndoLogWriter::add_source_digest(FileChange change) const {
+FileChange UndoLogWriter::add_source_digest(FileChange change) {
   if (!change.source_path.empty() && change.growth > 0) {
     const FileState& source = files_.at(change.source_path);
     change.flags |= source.summary.flags & kHasLinked;
     std::optional<ContentDigest> digest;
     if (is_worth_digesting(source, change.growth)) {
-      digest = digest_file_range(open_directory_entry(change.source_path).file.get(), 0, change.growth);
+      digest = digest_whole_file(change.source_path, change.growth);
     }
     change.added_digest = digest.value_or(ContentDigest());
     change.flags |= digest ? 0 : uint64_t{kHasUnobservedWrites};
@@ -263,7 +324,7 @@ std::string UndoLogWriter::update_summary(FileState& file, const FileChange& cha
   std::optional<std::vector<ContentDigest>> digests = !change.is_digested ? std::vector{change.added_digest}
                                                       : is_unobserved || !is_worth_digesting(file, change.previous_size)
                                                           ? std::nullopt
-                                                          : digest_change(change.path, change);
+                                                          : digest_change(change);
   if (!digests || digests->empty()) {
     summary.flags |= kHasUnobservedWrites;
     return "";
@@ -289,6 +350,7 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
   if (changes.empty()) {
     return true;
   }
+  whole_file_digests_.clear();
   std::string unfinished_records;
   for (const FileChange& change : changes) {
     if (!files_.contains(change.path)) {

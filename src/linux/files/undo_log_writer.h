@@ -14,6 +14,9 @@ enum class UndoRecordKind : uint32_t;
 /// A larger file is not read when a job links it, as it may do with its inputs.
 inline constexpr uint64_t kMaxDigestedLinkSize = 64 << 20;
 
+/// A log copies no more of a file that is deleted or renamed, unless it cannot refer to it.
+inline constexpr uint64_t kMaxCopiedFileSize = 256 << 20;
+
 /// A change that is about to be made to whatever is at a path.
 struct FileChange {
   /// Canonical, except for its last component.
@@ -34,16 +37,20 @@ struct FileChange {
   std::string source_path;
   /// If false, `added_digest` is the whole change of the digest, and the range is only saved.
   bool is_digested = true;
+  /// The removal is a rename by which the caller retains the file.
+  bool is_retention = false;
   pid_t thread_id = 0;
 };
 
 /// Writes one log, which it creates at the first change. For one thread. Its calls block.
 class UndoLogWriter {
  public:
-  /// Bytes beyond these limits are not saved, so a rollback leaves their file as it is.
   struct Limits {
-    uint64_t file_bytes = uint64_t{256} << 20;
+    /// Bytes that are overwritten beyond these two limits are not saved, so a rollback leaves their file as it is.
+    uint64_t file_bytes = kMaxCopiedFileSize;
     uint64_t log_bytes = uint64_t{1} << 30;
+    /// No more bytes of referenced files are read for their digests, since they may be a job's large inputs.
+    uint64_t digested_bytes = uint64_t{8} << 30;
   };
 
   UndoLogWriter(std::filesystem::path directory, FileVersion version, Limits limits)
@@ -53,6 +60,7 @@ class UndoLogWriter {
   /// Marks the log as closed.
   ~UndoLogWriter();
 
+  const std::filesystem::path& get_directory() const { return directory_; }
   FileVersion get_version() const { return version_; }
   /// Call it before a system call makes `changes`. Returns whether every byte that they destroy was saved. Fails if the
   /// log cannot tell a rollback even that.
@@ -63,6 +71,7 @@ class UndoLogWriter {
 
  private:
   struct FileState {
+    /// 0 once the log has a reference to the original file.
     uint64_t original_size = 0;
     bool has_existed = false;
     ChangeSummary summary;
@@ -81,9 +90,16 @@ class UndoLogWriter {
   Result<> record_destroyed_bytes(FileState& file, const FileChange& change);
   /// Saves the blocks at `offsets`, which are ascending.
   Result<> save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets);
+  /// Each requires that `change` takes the file from its path.
+  Result<> record_reference(FileState& file, const FileChange& change);
+  Result<> retain_if_deleted(const FileChange& change, const DirectoryEntry& entry) const;
+  /// Reads each file at most once for one call. Returns nothing if that fails or exceeds `Limits::digested_bytes`.
+  std::optional<ContentDigest> digest_whole_file(const std::string& path, uint64_t size);
+  /// Returns what each page of `change` adds to the digest of its file, or nothing if that is unknown.
+  std::optional<std::vector<ContentDigest>> digest_change(const FileChange& change);
   static bool is_worth_digesting(const FileState& file, uint64_t size);
   /// Returns `change` with the digest of the file that arrives from its `source_path`, if it has one.
-  FileChange add_source_digest(FileChange change) const;
+  FileChange add_source_digest(FileChange change);
   /// Returns the kUnfinished record of `change`, if it needs one.
   std::string update_summary(FileState& file, const FileChange& change);
   /// They end in an invalid header, which hides older ones.
@@ -100,6 +116,10 @@ class UndoLogWriter {
   bool has_new_summary_ = false;
   TimePoint sync_time_;
   std::map<std::string, FileState> files_;
+  std::set<uint64_t> referenced_identities_;
+  uint64_t digested_byte_count_ = 0;
+  /// For the present call of `record_changes`, by path.
+  std::map<std::string, std::optional<ContentDigest>> whole_file_digests_;
   /// The kUnfinished records of the last call of each thread, the oldest first.
   std::deque<std::pair<pid_t, std::string>> unfinished_calls_;
 };

@@ -24,7 +24,8 @@ enum class UndoRecordKind : uint32_t {
   kEnd,
   kIdentity,  ///< The identity and the path.
   /// The path and an element of LoggedFile::unfinished_changes. These follow the other records, which overwrite them.
-  kUnfinished
+  kUnfinished,
+  kReference  ///< The path and a FileReference.
 };
 
 /// The path and the data follow it.
@@ -38,7 +39,7 @@ struct UndoRecordHeader {
   uint32_t path_size = 0;
   uint32_t data_size = 0;
 };
-static_assert(sizeof(UndoRecordHeader) == 88 && sizeof(FileAttributes) == 32);
+static_assert(sizeof(UndoRecordHeader) == 88 && sizeof(FileAttributes) == 32 && sizeof(FileReference) == 56);
 
 inline uint32_t compute_record_checksum(std::string_view record) {
   return compute_undo_checksum(record.substr(offsetof(UndoRecordHeader, kind)));
