@@ -14,6 +14,9 @@ group is `make_format_4_image`, in packed units, and the region "notes" of the g
 
 handover-image.tar.gz holds the disks of 5 nodes after a power cut. Cut 1 has a region filled with seed 1. Node 4 then
 filled it with seed 2 and detached, so the record has a hand-over image, which later releases lack. Node 3 is leaving.
+
+ocean-job.tar.gz holds one of 3 disks, as 36616be froze them in the middle of 3,000 steps of floe-ocean with 5 tasks.
+The job runs the program `ocean` of the cluster's directory.
 """
 
 import hashlib
@@ -26,15 +29,19 @@ from pathlib import Path
 
 import pytest
 
+from harness import get_program
 from harness.workload import run_workload
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+# What floe-ocean --reference of 36616be printed.
+OCEAN_DIGEST = "6db717b1c076dcbe082922c5ce94d72d7d9a7fb5b566d8f25eb52944991e9a3b"
 CLUSTER_IDS = {
     "format-1": "format-fixture",
     "format-2": "89bec3742978e73d",
     "format-3": "f3c3b40daa06e6af",
     "format-4": "d039533c3314d9d6",
     "handover-image": "f35ec063de75ae63",
+    "ocean-job": "3928a462a9856379",
 }
 
 
@@ -60,6 +67,19 @@ def test_format_version_1_restores(cluster, wiped_nodes):
     assert cluster.run("logs", "greeting").stdout == "hello\n"
     cluster.run("restore", "--cut", 1)
     assert run_workload(cluster, 2, "verify", seed=1)["versions"] == [0]
+
+
+def test_frozen_ocean_job_finishes_as_it_would_have_without_the_upgrade(cluster):
+    install_fixture(cluster, "ocean-job", wiped_nodes=())
+    (cluster.directory / "ocean").symlink_to(get_program("floe-ocean"))
+    cluster.power_on()
+    (job,) = cluster.run_json("cuts")["cuts"][0]["jobs"]
+    assert job["state"] == "running" and 0 < job["step_index"] < 3000
+    # The shell and the root directory of the job are those of another machine.
+    cluster.run("restore", "--paused")
+    cluster.run("resume", "--accept-program", "ocean")
+    cluster.run("wait", "ocean")
+    assert f"sha256={OCEAN_DIGEST}" in cluster.run("logs", "ocean").stdout
 
 
 def test_format_version_2_restores(cluster, tmp_path):
