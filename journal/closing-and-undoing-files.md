@@ -82,9 +82,45 @@ has no descriptor, the program has no other thread, and none of its code runs in
   the files of a renamed directory. The logs now hold each file's inode number and birth time, and the size and time of its last change, and a file that has replaced the original is separated from its other links.
 - Empty files are left as they are. They have no record, and programs use them as markers, such as "this step has crashed once". Only one that would
   make a repeated step fail is rolled back: it was created exclusively, or is in a directory that the step creates.
-- A renamed file returns as a copy with its attributes. Renaming it back would keep its hard links, but needs an order among the renames of all
-  machines, whereas the state of each path at the cut needs none.
+- A small renamed file returns as a copy with its attributes, which stays valid whatever happens to the file later. A [large one](#large-files) is renamed back.
 - `--append-file` stays for files that several jobs share, and for the cuts of earlier releases.
+
+## Large files
+
+A file beyond the log's limits could not be restored once it was renamed or deleted. Since any later file might hold its only copy, all of them
+stayed too. So one rotation of a 300 MB restart file ended the rollback for its whole job ([W541](bugs/W541-rotation-keeps-all-files.md)).
+
+| Option | Result |
+|---|---|
+| Raise the limit | Not built. Each rotation would copy two restart files, and some size still exceeds it. |
+| Undo the renames in reverse | Not built. It needs an order among the renames of all machines, and cannot undo a deletion. |
+| A hard link at each rename or deletion | Not built. The renamed file would have two links, which `gzip` and `xz` refuse. |
+| Log blocks by inode, so that a renamed file may also be overwritten | Not built. It is a second format, and such a file is now named alone. |
+| **Log the file's identity and checksum, and link it only when its last name goes** | Chosen. The rollback finds the identity at any logged path or among the links, moves each such file aside, and then renames it back. |
+
+- The link cannot be beside the file, because `rm -r` would then fail. On another file system it is in the highest writable directory, which the job cannot remove.
+- A file that was also changed before its rename returns as a copy. Undoing that in place would invalidate the checksum that a later cut has of it.
+- The checksum proves that the file is unchanged, and keeps the sums that tell other writers. It costs a read, so beyond 8 GiB size and time decide.
+- The first version followed only each path's first reference. By reading, a rollback could then overwrite a file that a later cut referred to.
+- A smaller file that was referenced only because the log was full is lost to that cut if a later log deletes it, since that one copies it. It is named.
+- The logs of a job that was restored to a cut before its first file never expired. That now matters, and is fixed.
+
+The first `mv restart restart.old` after a cut, on ext4 with both files in the page cache, in three alternating runs on 8 cores of a loaded machine:
+
+| Each file | Before | Now |
+|---|---|---|
+| 200 MiB, copied | 1.21-1.47 s | 0.75-1.04 s, since each file is now read once for its checksums |
+| 300 MiB | 0.08-0.09 s, and no rollback | 0.53-0.60 s |
+
+## Recreated files
+
+A new process erased records silently unless its predecessor had truncated the file and then appended to it ([L542](bugs/L542-start-erases-records.md)).
+Now any file that a start has opened and a step has written is noted in the job's record, and copied before a later process erases it. It is never
+continued: a start that fills its file would put that behind the records.
+
+- Noting every file that a step writes would grow the record without bound. So of the files that steps create, only each process's first 64 count.
+- The observer does not know the step, and a step may create a restart file and open it again. So such a file counts from its second reopen, or its first after a cut.
+- A file that a start deletes is only named, once the start has ended without creating it again. A copy beside it would make `rm -r` fail.
 
 ## Other writers
 

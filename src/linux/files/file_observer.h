@@ -27,7 +27,7 @@ class FileObserver {
 
   // As in TaskProcess.
   void set_file_version(FileVersion version) { state_->version = version; }
-  void mark_started() { state_->has_started = true; }
+  void mark_started() { state_->mark_started(); }
   uint64_t get_write_count() const { return state_->write_count; }
   std::vector<FileEvent> take_events();
   OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const;

@@ -15,6 +15,11 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxContinuablePathCount = 16384;
 constexpr uint64_t kMaxHeaderSize = 1 << 20;
+/// Each may add a hash to the job's record.
+constexpr size_t kMaxFirstStepFileCount = 64;
+
+/// The text of the kContinuable event of `report_written_file`. No file has this path.
+std::string make_written_file_key(const std::string& path) { return path + "/"; }
 
 /// False for a compressor's header, which must precede each of its members.
 bool is_text_lines(std::string_view bytes) { return bytes.ends_with('\n') && bytes.find('\0') == bytes.npos; }
@@ -45,7 +50,7 @@ FileDescriptor RestartTracker::handle_open(const FileCall& call, const ObservedF
   } else if (FileDescriptor continued = handle_initial_open(call, file)) {
     return continued;
   }
-  if (was_continuable(file.path)) {
+  if (was_written(file.path)) {
     reopened_paths_.insert(file.path);
   }
   return {};
@@ -75,6 +80,7 @@ FileDescriptor RestartTracker::handle_initial_open(const FileCall& call, const O
     state_.untested_paths.insert(file.path);
   }
   set_continuable(file.path, true);
+  state_.forget_deleted_file(file.path);
   ++state_.start_change_count;
   initial.has_trial_text = !is_truncating && file.size > 0 && is_left_by_trial(file);
   if (file.path.ends_with(".gz") && !is_python_process(call.thread_id) &&
@@ -86,8 +92,9 @@ FileDescriptor RestartTracker::handle_initial_open(const FileCall& call, const O
   if (!is_truncating || !has_earlier_records(file)) {
     return {};
   }
-  FileDescriptor continued(can_continue ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
-                                        : -1);
+  FileDescriptor continued(can_continue && was_continuable(file.path)
+                               ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
+                               : -1);
   const off_t size = ::lseek(continued.get(), 0, SEEK_END);
   if (size < 0) {
     keep_earlier_records(file);
@@ -112,6 +119,11 @@ void RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& 
   }
   const bool is_creating = is_truncating || (file.mode == 0 && (call.flags & O_APPEND) == 0);
   set_continuable(file.path, !is_creating && !may_be_fortran_open(call));
+  if (is_creating || file.mode == 0) {
+    note_step_creation(file.path);
+  } else {
+    note_step_reopen(file.path);
+  }
   if (is_creating) {
     if (step_created_paths_.size() >= kMaxRememberedPathCount) {
       step_created_paths_.clear();
@@ -123,6 +135,24 @@ void RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& 
   if (step_created_paths_.contains(file.path) || state_.recreated_paths.contains(file.path) ||
       state_.untested_paths.contains(file.path)) {
     state_.has_destructive_start = true;  // The step adds to a file that the next process may create again.
+  }
+}
+
+void RestartTracker::note_step_creation(const std::string& path) {
+  if (const auto found = first_step_files_.find(path); found != first_step_files_.end()) {
+    found->second.is_settled = true;
+  } else if (first_step_files_.size() < kMaxFirstStepFileCount) {
+    first_step_files_[path] = {.version = state_.version};
+  }
+}
+
+// The observer does not know the step. A step that rewrites a whole file may open it once more, but not after a cut.
+void RestartTracker::note_step_reopen(const std::string& path) {
+  if (const auto found = first_step_files_.find(path); found != first_step_files_.end()) {
+    StepFile& file = found->second;
+    if ((++file.reopen_count > 1 || file.version != state_.version) && !std::exchange(file.is_settled, true)) {
+      report_written_file(path);
+    }
   }
 }
 
@@ -155,8 +185,16 @@ bool RestartTracker::was_continuable(const std::string& path) const {
   return observation_.is_resumed && std::ranges::binary_search(observation_.continued_files, hash_bytes(path));
 }
 
+bool RestartTracker::was_written(const std::string& path) const {
+  return was_continuable(path) || was_continuable(make_written_file_key(path));
+}
+
+void RestartTracker::report_written_file(const std::string& path) {
+  state_.add_event(FileEventKind::kContinuable, make_written_file_key(path));
+}
+
 bool RestartTracker::has_earlier_records(const ObservedFile& file) const {
-  return file.size > 0 && was_continuable(file.path);
+  return file.size > 0 && was_written(file.path);
 }
 
 void RestartTracker::keep_earlier_records(const ObservedFile& file) {
@@ -210,6 +248,12 @@ void RestartTracker::handle_write(const FileCall& call, const ObservedFile& file
       state_.has_destructive_start = true;
     }
   }
+  // No call shows the stores to a mapping.
+  if (const auto found = initial_files_.find(file.path); found != initial_files_.end() &&
+                                                         (state_.has_started || call.kind == FileCall::Kind::kMap) &&
+                                                         !std::exchange(found->second.is_reported_as_written, true)) {
+    report_written_file(file.path);
+  }
   update_initial_file(file, offset, false);
 }
 
@@ -235,23 +279,31 @@ void RestartTracker::handle_resize(const FileCall& call, const ObservedFile& fil
 
 void RestartTracker::handle_removal(const ObservedFile& file) {
   note_removal(file);
-  initial_files_.erase(file.path);
+  const bool was_opened = initial_files_.erase(file.path) > 0;
   if (!state_.has_started) {
     initial_files_[file.path].is_replaced = true;
     if (has_earlier_records(file)) {
       keep_earlier_records(file);
+    } else if (observation_.is_resumed && !was_opened && file.size > 0) {
+      state_.add_deleted_file(file.path);
     }
   }
 }
 
 void RestartTracker::handle_rename(const ObservedFile& source, const ObservedFile& target) {
   note_removal(source);
-  if (const auto found = initial_files_.find(source.path);
-      found != initial_files_.end() && found->second.has_lost_records && target.size > 0) {
-    keep_earlier_records(target);  // As in `model > raw && mv raw log`.
+  auto initial = initial_files_.extract(source.path);
+  const bool is_resuming = observation_.is_resumed && !state_.has_started;
+  // As in `model > raw && mv raw log`, or in the rotation of a log.
+  if (target.size > 0 &&
+      ((initial && initial.mapped().has_lost_records) || (is_resuming && (!initial || has_earlier_records(target))))) {
+    keep_earlier_records(target);
   }
-  initial_files_.erase(source.path);
   initial_files_.erase(target.path);
+  if (initial && !state_.has_started) {
+    initial_files_[target.path] = {};
+    state_.forget_deleted_file(target.path);
+  }
 }
 
 void RestartTracker::update_initial_file(const ObservedFile& file, uint64_t offset, bool is_truncation) {

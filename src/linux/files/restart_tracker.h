@@ -37,6 +37,7 @@ class RestartTracker {
     /// How many of those the start has written again. It is `continued_size` once a write has differed.
     uint64_t repeated_size = 0;
     bool is_reported = false;
+    bool is_reported_as_written = false;
     /// The start has already written to it in a trial.
     bool has_trial_text = false;
     /// The records of an earlier process are no longer at this path.
@@ -47,12 +48,26 @@ class RestartTracker {
     bool is_rewound = false;
   };
 
+  /// A file that a step has created or truncated.
+  struct StepFile {
+    FileVersion version = 0;
+    uint32_t reopen_count = 0;
+    /// The next process may erase it without losing a record, or it has been reported.
+    bool is_settled = false;
+  };
+
   /// Handles an open before the first step. Returns a descriptor if it replaces that call.
   FileDescriptor handle_initial_open(const FileCall& call, const ObservedFile& file);
-  /// Whether the steps of an earlier process have appended to the file, after its start had truncated it.
+  /// Whether the file is not empty, and `was_written`.
   bool has_earlier_records(const ObservedFile& file) const;
-  /// Whether an earlier process of the task has had records in the file at `path`.
+  /// Whether the steps of an earlier process have appended to the file at `path`, after that process had truncated it.
   bool was_continuable(const std::string& path) const;
+  /// Whether it `was_continuable`, or an earlier process has reported it with `report_written_file`.
+  bool was_written(const std::string& path) const;
+  /// Makes later processes keep the file before they erase it. They do not continue it.
+  void report_written_file(const std::string& path);
+  void note_step_creation(const std::string& path);
+  void note_step_reopen(const std::string& path);
   /// Names the file, whose records the call would erase, and copies it to PATH.floe-N.
   void keep_earlier_records(const ObservedFile& file);
   void handle_step_open(const FileCall& call, const ObservedFile& file);
@@ -69,7 +84,9 @@ class RestartTracker {
   std::map<std::string, InitialFile> initial_files_;
   /// The last files that steps have created or truncated.
   std::set<std::string> step_created_paths_;
-  /// Those of `was_continuable` that this process has opened for writing.
+  /// The first ones, among which are those that a program creates once in each process.
+  std::map<std::string, StepFile> first_step_files_;
+  /// Those of `was_written` that this process has opened for writing.
   std::set<std::string> reopened_paths_;
   /// Those of them that a step has shortened to less than half.
   std::set<std::string> rewound_paths_;

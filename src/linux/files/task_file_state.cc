@@ -31,6 +31,27 @@ void TaskFileState::add_event(FileEventKind kind, std::string path) {
   has_events = true;
 }
 
+void TaskFileState::add_deleted_file(const std::string& path) {
+  const std::scoped_lock lock(mutex);
+  if (deleted_paths.size() < kMaxRememberedPathCount) {
+    deleted_paths.insert(path);
+  }
+}
+
+void TaskFileState::forget_deleted_file(const std::string& path) {
+  const std::scoped_lock lock(mutex);
+  deleted_paths.erase(path);
+}
+
+void TaskFileState::mark_started() {
+  const std::scoped_lock lock(mutex);
+  has_started = true;
+  for (const std::string& path : std::exchange(deleted_paths, {})) {
+    events.push_back({FileEventKind::kDamaged, path});
+    has_events = true;
+  }
+}
+
 bool is_job_file(std::string_view path) {
   constexpr auto kSystemDirectories = std::to_array<std::string_view>({"/dev/", "/proc/", "/sys/"});
   constexpr auto kCacheDirectories = std::to_array<std::string_view>({"/__pycache__/", "/.cache/"});

@@ -60,8 +60,14 @@ struct TaskFileState {
   std::map<uint64_t, std::string> path_by_inode;
   /// The threads that have opened a path such as /dev/stdout for writing.
   std::set<pid_t> output_opener_ids;
+  /// The files that the start of a resumed task has deleted and not created again. Earlier steps may have written them.
+  std::set<std::string> deleted_paths;
 
   void add_event(FileEventKind kind, std::string path = {});
+  void add_deleted_file(const std::string& path);
+  void forget_deleted_file(const std::string& path);
+  /// Ends the start, and reports `deleted_paths` as damaged.
+  void mark_started();
 };
 
 /// Whether a cut is responsible for the file at the canonical `path`. It is not for kernel objects and caches.
