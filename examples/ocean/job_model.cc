@@ -86,6 +86,14 @@ class TaskHaloExchanger : public HaloExchanger {
   std::vector<floe_transfer> receives_;
 };
 
+/// Writes a zero to each page of values that may be zero. The kernels write one field at a time, and a fault maps many
+/// more pages if the faults come in address order.
+void map_dead_pages(std::span<std::byte> values) {
+  for (size_t offset = 0; offset < values.size(); offset += kPageSize) {
+    *reinterpret_cast<double*>(&values[offset]) = 0;
+  }
+}
+
 /// After the header, each block has a *slot* of the same size: its TaskProgress, its Block and its BlockSummary.
 struct BlockSlots {
   BlockSlots(const Discretization& discretization, int refinement, uint32_t task_count)
@@ -128,9 +136,12 @@ class BlockModel : public JobModel {
   }
 
   void initialize_row(const Inputs& inputs, int row) const override {
+    const BlockState state = block_->get_state(0);
+    map_dead_pages(std::as_writable_bytes(std::span(state.get_line(row, 0), state.get_line(row + 1, 0))));
     block_->initialize_row(inputs.basin, inputs.climatology, row);
   }
   Result<> advance_step(const floe_task& task, uint64_t step_count) override {
+    map_dead_pages(get_state_pages(step_count + 1));
     TaskHaloExchanger exchanger(task);
     return stepper_ ? stepper_->advance_step(step_count, exchanger) : Ok{};
   }
