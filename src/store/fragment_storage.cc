@@ -23,7 +23,8 @@ constexpr double kMaxBacklogBytes = 32 << 20;
 constexpr double kMaxBacklogSeconds = 2;
 /// Longer than a fragment waits in the backlog, and than the gaps between the fragments of a flush.
 constexpr Duration kFlushIdleTime = 1s;
-constexpr Duration kFlushPollPeriod = 100ms;
+constexpr Duration kCompactionPollPeriod = 100ms;
+constexpr Duration kMaxCompactionDeferral = 1min;
 /// Writers wait no longer than this for a disk that frees no segment.
 constexpr Duration kMaxSegmentReclaimTime = 5s;
 /// Longer than a heartbeat period, and than the delay until a migration is retried.
@@ -395,7 +396,7 @@ Future<> FragmentStorage::run_reclamation() {
   if (std::exchange(is_reclaiming_, true)) {
     co_return Ok{};
   }
-  reclaim_progress_time_ = clock_.now();
+  reclaim_start_time_ = reclaim_progress_time_ = clock_.now();
   reclaim_result_ = co_await reclaim_segments().as_result();
   is_reclaiming_ = false;
   progress_.notify_all();
@@ -447,11 +448,13 @@ Future<> FragmentStorage::reclaim_segments() {
   co_return result;
 }
 
-Future<> FragmentStorage::yield_to_urgent_flush() {
-  while (is_flush_urgent_ && clock_.now() - last_append_time_ < kFlushIdleTime) {
-    co_await sleep_for(clock_, kFlushPollPeriod);
+bool FragmentStorage::must_pause_compaction() const {
+  const TimePoint now = clock_.now();
+  if (is_flush_urgent_) {
+    return now - last_append_time_ < kFlushIdleTime;
   }
-  co_return Ok{};
+  return now < foreground_read_end_time_ && now - reclaim_start_time_ < kMaxCompactionDeferral && !is_short_of_space_ &&
+         get_free_bytes() > get_capacity_bytes() / 2;
 }
 
 // A fragment that cannot be read or appended stays where it is, and so does its segment.
@@ -466,7 +469,9 @@ Future<> FragmentStorage::relocate_fragments(SegmentNumber segment) {
   std::vector<Future<>> appends;
   for (const auto& item : ids_by_offset) {
     const wire::FragmentId& id = item.second;
-    co_await yield_to_urgent_flush();
+    while (must_pause_compaction()) {
+      co_await sleep_for(clock_, kCompactionPollPeriod);
+    }
     rate_meter_.begin_compaction_read();
     Result<Blocks> blocks = co_await read_blocks(id, store::get_all_blocks(id)).as_result();
     rate_meter_.end_compaction_read();

@@ -102,10 +102,15 @@ class FragmentStorage : public AsyncScope {
   /// While it is set, compaction pauses until no fragment has arrived for some time. That cannot block a flush that
   /// needs the space, since a refused fragment does not count.
   void set_flush_urgent(bool is_urgent) { is_flush_urgent_ = is_urgent; }
+  /// Records a read for which a task may wait. While those continue and half of the disk is free, compaction pauses,
+  /// until a minute after its start: the sweep that follows a restore would take a third of the disk from the reload.
+  void record_foreground_read() { foreground_read_end_time_ = clock_.now() + kForegroundReadGap; }
   /// While it is set, `delete_fragments` rewrites segments even for little garbage.
   void set_short_of_space(bool is_short) { is_short_of_space_ = is_short; }
 
  private:
+  static constexpr Duration kForegroundReadGap = 500ms;
+
   struct Segment {
     /// Of the segment file and its index file.
     uint64_t file_bytes = 0;
@@ -145,7 +150,7 @@ class FragmentStorage : public AsyncScope {
   Future<> wait_for_reclamation();
   Future<> run_reclamation();
   Future<> reclaim_segments();
-  Future<> yield_to_urgent_flush();
+  bool must_pause_compaction() const;
   Future<> relocate_fragments(store::SegmentNumber segment);
   Future<> remove_segment(store::SegmentNumber segment);
 
@@ -185,7 +190,9 @@ class FragmentStorage : public AsyncScope {
   bool is_close_requested_ = false;
   bool is_reclaiming_ = false;
   Result<> reclaim_result_ = Ok{};
+  TimePoint reclaim_start_time_;
   TimePoint reclaim_progress_time_;
+  TimePoint foreground_read_end_time_;
   bool is_flush_urgent_ = false;
   /// When `append_fragment` last accepted a fragment.
   TimePoint last_append_time_;

@@ -254,6 +254,22 @@ TEST_F(FragmentStorageTest, CompactionDoesNotLowerTheWriteRate) {
   EXPECT_EQ(count_intact_fragments(200), 100);
 }
 
+TEST_F(FragmentStorageTest, CompactionYieldsToForegroundReadsForAMinuteUnlessSpaceIsShort) {
+  for (const bool is_short_of_space : {false, true}) {
+    ASSERT_TRUE(reopen_storage(8 * kQuota));
+    ASSERT_TRUE(append_fragments(0, 40));
+    storage->set_short_of_space(is_short_of_space);
+    storage->record_foreground_read();
+    const TimePoint start = scheduler.now();
+    for (const Future<> deletion = delete_odd_fragments(); !deletion.is_ready(); scheduler.run_for(100ms)) {
+      ASSERT_LT(scheduler.now() - start, 70s);
+      storage->record_foreground_read();
+    }
+    EXPECT_EQ(scheduler.now() - start < 1min, is_short_of_space);
+    ASSERT_TRUE(scheduler.run_until_ready(storage->erase_all()));
+  }
+}
+
 TEST_F(FragmentStorageTest, CompactionWaitsForTheEndOfAnUrgentFlush) {
   ASSERT_TRUE(append_fragments(0, 40));
   storage->set_flush_urgent(true);

@@ -141,6 +141,9 @@ Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment
     co_await check_read_admission();
   }
   last_read_time_ = client_.get_clock().now();
+  if (!request.is_background) {
+    storage_.record_foreground_read();
+  }
   const BlockRange range{request.first_block, request.block_count};
   const uint64_t byte_count = uint64_t{std::min(range.count, kMaxStripePageCount)} * kPageSize;
   // Read-ahead takes whole fragments, so a shorter read is probably for a fault.
