@@ -14,8 +14,10 @@ using Entry = UnitTable::Entry;
 
 constexpr uint32_t kMagic = 0x315a'4c46;  // "FLZ1"
 constexpr size_t kUnitSize = kUnitPageCount * kPageSize;
-/// From the fastest. Each must be smaller than those before it by 1/kDensityScale, to repay its time.
+/// From the fastest. Each must be smaller than those before it by 1/kDensityScale, to repay its time. The others take 5
+/// to 10 times as long as the first, so with CompressionEffort::kFast they must be smaller by 1/kFastSavingDivisor.
 constexpr std::array kEncodings{UnitEncoding::kPacked, UnitEncoding::kZstd, UnitEncoding::kFiltered};
+constexpr size_t kFastSavingDivisor = 6;
 /// All encodings are tried on one unit in this many. The others try the fastest, and the one that the trial chose.
 constexpr size_t kThoroughTrialPeriod = 32;
 constexpr size_t kFastTrialPeriod = 128;
@@ -133,7 +135,8 @@ class UnitEncoder {
     const bool is_first = entry.encoding == UnitEncoding::kRaw;
     const std::optional<size_t> size =
         encode_unit(encoding, effort_, pages, is_first ? destination : candidate_.span());
-    if (size && *size < entry.size - entry.size / kDensityScale) {
+    const size_t divisor = is_first || effort_ == CompressionEffort::kThorough ? kDensityScale : kFastSavingDivisor;
+    if (size && *size < entry.size - entry.size / divisor) {
       if (!is_first) {
         std::memcpy(destination.data(), candidate_.data(), *size);
       }

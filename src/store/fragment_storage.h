@@ -102,6 +102,7 @@ class FragmentStorage : public AsyncScope {
   /// While it is set, compaction pauses until no fragment has arrived for some time. That cannot block a flush that
   /// needs the space, since a refused fragment does not count.
   void set_flush_urgent(bool is_urgent) { is_flush_urgent_ = is_urgent; }
+  bool is_flush_urgent() const { return is_flush_urgent_; }
   /// Records a read for which a task may wait. While those continue and half of the disk is free, compaction pauses,
   /// until a minute after its start: the sweep that follows a restore would take a third of the disk from the reload.
   void record_foreground_read() { foreground_read_end_time_ = clock_.now() + kForegroundReadGap; }

@@ -8,10 +8,11 @@
 namespace floe::store {
 namespace {
 
-/// The time of kThorough over that of kFast.
-constexpr double kThoroughCost = 1.5;
-/// kThorough saves only a few percent more, so it must leave most cores to the links and to the tasks.
+/// The time of kThorough over that of kFast, for arrays of numbers.
+constexpr double kThoroughCost = 6;
+/// kThorough saves only a few percent more, so it must leave most cores to the links, and nearly all to running tasks.
 constexpr double kMaxThoroughThreadFraction = 0.5;
+constexpr double kMaxThoroughThreadFractionBesideTasks = 0.05;
 /// The weight of a stripe in the moving averages. A stripe below kFullWeightSize has less, in proportion.
 constexpr double kStripeWeight = 0.25;
 constexpr double kFullWeightSize = 128 << 10;
@@ -34,7 +35,7 @@ CompressionEffort StripeCompressor::choose_effort(uint64_t byte_count, const Pat
   const double saved_bytes = size * (1 - stored_fraction_);
   const bool keeps_up_thoroughly =
       estimate_seconds(path.bytes_per_second * get_ratio(), CompressionEffort::kThorough) <=
-      kMaxThoroughThreadFraction * thread_count;
+      (path.may_tasks_run ? kMaxThoroughThreadFractionBesideTasks : kMaxThoroughThreadFraction) * thread_count;
   if (keeps_up_thoroughly) {
     return CompressionEffort::kThorough;
   }

@@ -16,6 +16,7 @@ class StripeCompressor : public AsyncScope {
   struct Path {
     double bytes_per_second = 0;
     uint64_t in_flight_bytes = 0;
+    bool may_tasks_run = false;
   };
 
   StripeCompressor(Clock& clock, ComputePool& compute) : clock_(clock), compute_(compute) {}
@@ -35,7 +36,7 @@ class StripeCompressor : public AsyncScope {
   // Moving averages over recent bytes.
   bool has_sample_ = false;
   double stored_fraction_ = 1;
-  double fast_seconds_per_byte_ = 1e-9;
+  double fast_seconds_per_byte_ = 0.25e-9;
   // The stripes on the compute pool, and the sum of their estimated times.
   size_t pending_count_ = 0;
   double pending_seconds_ = 0;

@@ -12,6 +12,9 @@ TEST(StripeCompressorTest, EffortFallsAsThePathOutrunsTheProcessor) {
   const Buffer pages = make_pages(1024, PageKind::kMaskedDoubles);
   const StripeCompressor::Path fast_path{.bytes_per_second = 10e9};
   EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 125e6}), CompressionEffort::kThorough);
+  EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 500e6}), CompressionEffort::kThorough);
+  EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 500e6, .may_tasks_run = true}),
+            CompressionEffort::kFast);
   for (size_t index = 0; index < world.options.compute.thread_limit; ++index) {
     EXPECT_EQ(compressor.choose_effort(pages.size(), fast_path), CompressionEffort::kFast);
     compressor.compress_pages(pages, fast_path).detach();

@@ -53,6 +53,7 @@ StripeWriter::StripeWriter(HolderClient& client, const wire::Router& router, Ran
       random_(random),
       compute_(compute),
       placement_(placement),
+      storage_(storage),
       generation_(generation),
       selector_(client, random, placement, storage),
       window_(router),
@@ -119,7 +120,7 @@ Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
   }
   const uint64_t full_size = get_full_stripe_size();
   const uint64_t expected_size = page_count * full_size / get_stripe_capacity();
-  const StripeCompressor::Path path{get_drain_rate(), window_.get_in_flight_bytes()};
+  const StripeCompressor::Path path{get_drain_rate(), window_.get_in_flight_bytes(), !storage_.is_flush_urgent()};
   window_.add_reservation(expected_size, full_size);
   const std::optional<Buffer> blocks = co_await compressor_.compress_pages(pages, path);
   window_.remove_reservation(expected_size);

@@ -73,6 +73,7 @@ class StripeWriter : public AsyncScope {
   Random& random_;
   ComputePool& compute_;
   const Placement& placement_;
+  const FragmentStorage& storage_;
   Generation generation_;
   HolderSelector selector_;
   WriteWindow window_;

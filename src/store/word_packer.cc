@@ -69,11 +69,15 @@ Word compute_difference(const std::byte* word) {
   }
 }
 
+template <typename Word>
+Word encode_zigzag(Word value) {
+  return (value << 1) ^ (0 - (value >> (8 * sizeof(Word) - 1)));
+}
+
 template <typename Word, size_t kOrder>
 void compute_residuals(const std::byte* words, std::span<Word> residuals) {
   for (size_t index = 0; index < residuals.size(); ++index) {
-    const Word difference = compute_difference<Word, kOrder>(words + index * sizeof(Word));
-    residuals[index] = (difference << 1) ^ (0 - (difference >> (8 * sizeof(Word) - 1)));
+    residuals[index] = encode_zigzag(compute_difference<Word, kOrder>(words + index * sizeof(Word)));
   }
 }
 
@@ -90,19 +94,43 @@ size_t compute_width(const Word* group) {
 /// A residual of `width` bits is stored as this many whole low bytes, and up to 8 high bits.
 size_t get_low_size(size_t width) { return (std::max<size_t>(width, 1) - 1) / 8; }
 
-/// Returns about the packed size of `words`, which are 8-byte words, if they were taken as `Word`.
-template <typename Word, size_t kOrder>
-size_t estimate_packed_size(NonzeroWords& words) {
-  size_t size = 0;
-  for (size_t index = 0; index < kSampledGroupCount; ++index) {
-    const size_t group_index = (2 * index + 1) * words.count_groups() / (2 * kSampledGroupCount);
-    std::array<Word, kMaxGroupSize / sizeof(Word)> residuals{};
-    compute_residuals<Word, kOrder>(words.get_data() + group_index * kMaxGroupSize, residuals);
-    for (size_t first = 0; first < residuals.size(); first += kGroupWordCount) {
-      size += 1 + compute_width(&residuals[first]);
+/// Returns, for each order, about the packed size of `words`, which are 8-byte words, if they were taken as `Word`.
+template <typename Word>
+std::array<size_t, kPackerOrderCount> estimate_packed_sizes(NonzeroWords& words) {
+  constexpr size_t kHistoryCount = kPackerOrderCount - 1;
+  // Each row has the same word of every sample, so that the loops over a row are vectorized.
+  using Row = std::array<Word, kSampledGroupCount>;
+  std::array<Row, kHistoryCount + kMaxGroupSize / sizeof(Word)> rows;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (size_t sample = 0; sample < kSampledGroupCount; ++sample) {
+    const size_t group_index = (2 * sample + 1) * words.count_groups() / (2 * kSampledGroupCount);
+    const std::byte* const first = words.get_data() + group_index * kMaxGroupSize - kHistoryCount * sizeof(Word);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      rows[row][sample] = load_word<Word>(first, row);
     }
   }
-  return size * words.count_groups() / kSampledGroupCount;
+  std::array<size_t, kPackerOrderCount> sizes{};
+  for (size_t& size : sizes) {
+    for (size_t first_row = kHistoryCount; first_row < rows.size(); first_row += kGroupWordCount) {
+      Row bits{};
+      for (size_t row = first_row; row < first_row + kGroupWordCount; ++row) {
+#pragma GCC unroll 1
+        for (size_t sample = 0; sample < kSampledGroupCount; ++sample) {
+          bits[sample] |= encode_zigzag(rows[row][sample]);
+        }
+      }
+      for (const Word sample_bits : bits) {
+        size += 1 + std::bit_width(sample_bits);
+      }
+    }
+    size = size * words.count_groups() / kSampledGroupCount;
+    for (size_t row = rows.size() - 1; row > 0; --row) {
+#pragma GCC unroll 1
+      for (size_t sample = 0; sample < kSampledGroupCount; ++sample) {
+        rows[row][sample] -= rows[row - 1][sample];
+      }
+    }
+  }
+  return sizes;
 }
 
 /// Writes the width of each group and then the groups, and returns their end, or null if `output` is too small.
@@ -119,7 +147,15 @@ std::byte* pack_groups(NonzeroWords& words, std::span<std::byte> output, const s
     if (size + residuals.size_bytes() + kGroupPaddingSize > output.size()) {
       return nullptr;
     }
-    compute_residuals<Word, kOrder>(words.get_data() + first_group * kGroupWordCount * sizeof(Word), residuals);
+    const size_t offset = first_group * kGroupWordCount * sizeof(Word);
+    if constexpr (avx512::kIsCompiled) {
+      if (avx512::is_enabled()) {
+        size += avx512::pack_groups<Word>(kOrder, words.get_data() + offset, output.subspan(first_group, batch_count),
+                                          output.data() + size, next_input + offset);
+        continue;
+      }
+    }
+    compute_residuals<Word, kOrder>(words.get_data() + offset, residuals);
     for (size_t index = 0; index < batch_count; ++index) {
       const Word* const group = &residuals[index * kGroupWordCount];
       __builtin_prefetch(next_input + (first_group + index) * sizeof(Word) * kGroupWordCount, 0, 2);
@@ -147,6 +183,11 @@ void unpack_groups(const std::byte* input, NonzeroWords& words) {
   const std::span widths(input, words.count_groups());
   input += widths.size();
   std::byte* output = words.get_data();
+  if constexpr (avx512::kIsCompiled) {
+    if (avx512::is_enabled()) {
+      return avx512::unpack_groups<Word>(kOrder, widths, input, output);
+    }
+  }
   std::array<Word, kOrder + 1> differences{};  // Of each order, from the highest.
   for (const std::byte width_byte : widths) {
     const auto width = static_cast<size_t>(width_byte);
@@ -210,11 +251,11 @@ FLOE_FOR_EACH_INSTRUCTION_SET std::optional<size_t> pack_unit(std::span<const st
   words.assign_words<uint64_t>(pages);
   PackedFormat format;
   size_t min_size = pages.size();
+  const std::array sizes{estimate_packed_sizes<uint64_t>(words), estimate_packed_sizes<uint32_t>(words)};
   for (size_t index = 0; index < 2 * kPackerOrderCount; ++index) {
     const PackedFormat candidate{static_cast<uint8_t>(sizeof(uint64_t) >> index / kPackerOrderCount),
                                  static_cast<uint8_t>(index % kPackerOrderCount)};
-    const size_t size = visit_format(
-        candidate, [&]<typename Word, size_t kOrder>() { return estimate_packed_size<Word, kOrder>(words); });
+    const size_t size = sizes[index / kPackerOrderCount][candidate.order];
     format = size < min_size ? candidate : format;
     min_size = std::min(min_size, size);
   }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "env/random.h"
+#include "store/avx512_words.h"
 #include "store/sample_pages.h"
 
 namespace floe::store {
@@ -51,6 +52,23 @@ TEST(WordPackerTest, EveryFormatAndWidthIsLossless) {
     }
   }
   EXPECT_EQ(formats.size(), 8);
+}
+
+TEST(WordPackerTest, PortableLoopsAndThoseForAvx512YieldTheSameBytes) {
+  Random random(3);
+  for (int index = 0; index < 3000; ++index) {
+    const Buffer pages = make_random_words(random);
+    std::array<std::vector<std::byte>, 2> results;
+    for (const bool is_allowed : {false, true}) {
+      avx512::set_allowed(is_allowed);
+      std::vector<std::byte>& packed = results[is_allowed ? 1 : 0];
+      packed.resize(2 * pages.size());
+      packed.resize(pack_words(pages.span(), packed).value_or(0));
+      const Buffer unpacked = Buffer::allocate(pages.size());
+      EXPECT_TRUE(packed.empty() || (unpack_words(packed, unpacked.span()) && unpacked.as_text() == pages.as_text()));
+    }
+    ASSERT_TRUE(results[0] == results[1]) << index;
+  }
 }
 
 TEST(WordPackerTest, NoByteIsWrittenBeyondASmallOutput) {

@@ -8,6 +8,8 @@
 #include <cstring>
 #include <span>
 
+#include "store/avx512_words.h"
+
 namespace floe::store {
 
 static_assert(std::endian::native == std::endian::little);
@@ -30,6 +32,11 @@ void store_word(std::byte* bytes, size_t index, Word word) {
 /// Copies the nonzero words of `pages` to `words`, which has the size of `pages`, and returns their number.
 template <typename Word>
 size_t remove_zero_words(std::span<const std::byte> pages, std::byte* words, std::byte* bitmap) {
+  if constexpr (avx512::kIsCompiled) {
+    if (avx512::is_enabled()) {
+      return avx512::remove_zero_words<Word>(pages, words, bitmap);
+    }
+  }
   constexpr size_t kBlockSize = kMaskWordCount * sizeof(Word);
   size_t word_count = 0;
   for (size_t mask_index = 0; mask_index < pages.size() / kBlockSize; ++mask_index) {
@@ -60,6 +67,11 @@ size_t remove_zero_words(std::span<const std::byte> pages, std::byte* words, std
 
 template <typename Word>
 void insert_zero_words(const std::byte* words, const std::byte* bitmap, std::span<std::byte> pages) {
+  if constexpr (avx512::kIsCompiled) {
+    if (avx512::is_enabled()) {
+      return avx512::insert_zero_words<Word>(words, bitmap, pages);
+    }
+  }
   constexpr size_t kBlockSize = kMaskWordCount * sizeof(Word);
   for (size_t mask_index = 0; mask_index < pages.size() / kBlockSize; ++mask_index) {
     std::byte* const block = &pages[mask_index * kBlockSize];
