@@ -17,6 +17,11 @@ int get_online_core_count() {
   return count;
 }
 
+int get_allowed_core_count() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : get_online_core_count();
+}
+
 }  // namespace
 
 // The fourth field of /proc/loadavg starts with the current number of runnable threads, which includes this one.
@@ -26,15 +31,10 @@ double Poller::read_machine_load() {
   int runnable_count = 0;
   const bool is_known = file && ::read(file.get(), text.data(), text.size() - 1) > 0 &&
                         std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) == 1;
-  return is_known ? static_cast<double>(runnable_count) / get_online_core_count()
+  return is_known ? static_cast<double>(runnable_count) / get_allowed_core_count()
                   : std::numeric_limits<double>::infinity();
 }
 
-double Poller::read_task_load() {
-  cpu_set_t cores;
-  const bool is_bound =
-      ::sched_getaffinity(0, sizeof(cores), &cores) == 0 && CPU_COUNT(&cores) < get_online_core_count();
-  return is_bound ? 0 : read_machine_load();
-}
+double Poller::read_task_load() { return get_allowed_core_count() < get_online_core_count() ? 0 : read_machine_load(); }
 
 }  // namespace floe::ipc

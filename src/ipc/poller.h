@@ -16,7 +16,7 @@ class Poller {
   Poller(Duration max_mean_wait, Duration max_poll_time, double (*read_load)() = read_machine_load)
       : policy_(max_mean_wait, max_poll_time, read_load) {}
 
-  /// Returns the runnable threads per core of the whole machine, whatever cores this thread is bound to.
+  /// Returns the runnable threads of the whole machine per core of this thread's affinity, as they may all be there.
   static double read_machine_load();
   /// The same, but 0 for a task that is bound to some cores, since the load of the others does not affect it.
   static double read_task_load();

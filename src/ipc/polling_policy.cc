@@ -6,6 +6,9 @@ namespace floe::ipc {
 namespace {
 
 constexpr Duration kLoadCheckInterval = 1ms;
+/// A check takes 1% of the shorter interval, and then from a task.
+constexpr Duration kOverloadCheckInterval = 20ms;
+constexpr double kOverload = 2;
 constexpr int kAveragedWaitCount = 64;
 /// Bounds the number of short waits after which an idle thread polls again.
 constexpr Duration kMaxRecordedWait = 100ms;
@@ -32,8 +35,8 @@ bool PollingPolicy::should_poll(TimePoint now) {
   record_attempt(now - std::exchange(attempt_start_time_, now), now);
   const double max_core_load = get_max_core_load(now);
   if (max_core_load > 0 && now >= next_load_time_) {
-    next_load_time_ = now + kLoadCheckInterval;
     core_load_ = read_core_load_();
+    next_load_time_ = now + (core_load_ < kOverload ? kLoadCheckInterval : kOverloadCheckInterval);
   }
   return max_core_load > 0 && core_load_ <= max_core_load;
 }
