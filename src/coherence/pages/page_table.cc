@@ -21,7 +21,7 @@ EntryBlock& PageTable::unpack_block(uint64_t block) {
     entries = std::make_unique<EntryBlock>();
     packed_.load_block(block, *entries);
     visit_count_ += kBlockPageCount;
-    if (blocks_.size() > kMaxUnpackedBlockCount && !std::exchange(is_packing_posted_, true)) {
+    if (blocks_.size() > max_unpacked_count_ && !std::exchange(is_packing_posted_, true)) {
       post(guard([this] {
         is_packing_posted_ = false;
         pack_all_blocks();

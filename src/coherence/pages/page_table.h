@@ -26,6 +26,7 @@ inline constexpr PageRun kWholeSpace{0, kSpacePageCount};
 class PageTable : public AsyncScope {
  public:
   static constexpr uint64_t kBlockPageCount = std::tuple_size_v<EntryBlock>;
+  /// The limit of the arrays, besides those of `set_extra_block_count`.
   static constexpr size_t kMaxUnpackedBlockCount = 512;
   static_assert(kSpacePageCount / kBlockPageCount < std::numeric_limits<BlockIndex>::max());
   static constexpr BlockIndex get_block(PageIndex page) { return static_cast<BlockIndex>(page / kBlockPageCount); }
@@ -72,7 +73,7 @@ class PageTable : public AsyncScope {
       EntryBlock& entries = get_entries(block);
       // A long scan does not leave every block unpacked.
       std::optional<EntryBlock> packed_entries;
-      if (blocks_.size() > std::max(unpacked_count, kMaxUnpackedBlockCount)) {
+      if (blocks_.size() > std::max(unpacked_count, max_unpacked_count_)) {
         packed_entries = entries;
       }
       for (const PageIndex end = std::min(get_block_run(block).end(), range.end()); page < end; ++page) {
@@ -103,6 +104,8 @@ class PageTable : public AsyncScope {
   /// Returns the maximal runs of the owned pages of `range`, in ascending order.
   std::vector<PageRun> list_owned_runs(PageRun range = kWholeSpace);
   size_t get_unpacked_block_count() const { return blocks_.size(); }
+  /// Raises the limit of the unpacked blocks, for a caller that cycles through more of them.
+  void set_extra_block_count(size_t count) { max_unpacked_count_ = kMaxUnpackedBlockCount + count; }
 
   void set_writable(PageRun run);
   /// Returns the shortest run that includes the pages of `range` that were writable.
@@ -136,6 +139,7 @@ class PageTable : public AsyncScope {
   /// The unpacked blocks, which supersede their entries in `packed_`.
   absl::btree_map<uint64_t, std::unique_ptr<EntryBlock>> blocks_;
   PackedEntries packed_;
+  size_t max_unpacked_count_ = kMaxUnpackedBlockCount;
   bool is_packing_posted_ = false;
   uint64_t cached_block_ = 0;
   EntryBlock* cached_entries_ = nullptr;

@@ -8,6 +8,9 @@
 namespace floe {
 namespace {
 
+/// 12 MiB of entries.
+constexpr size_t kMaxExtraBlockCount = 8192;
+
 Result<> validate_moves(const wire::WithPayload<wire::PredictedMovesT>& moves) {
   const auto is_valid = [](const auto& run) { return is_inside_chunk(get_run(run)); };
   size_t payload_size = 0;
@@ -46,6 +49,8 @@ void BarrierPredictor::set_phase_source(uint64_t job_id, const PhaseSource* sour
   jobs_.erase(job_id);
   if (source != nullptr) {
     jobs_[job_id].phases = source;
+  } else if (jobs_.empty()) {
+    pages_.table.set_extra_block_count(extra_block_count_ = 0);
   }
 }
 
@@ -344,6 +349,7 @@ void BarrierPredictor::receive_moves(NodeId sender, const Moves& moves) {
 }
 
 void BarrierPredictor::apply_moves(NodeId sender, Job* job, const Moves& moves) {
+  const uint64_t visit_count = pages_.table.get_visit_count();
   size_t offset = 0;
   for (const wire::PushedRun& push : moves.message.pushes) {
     install_push(sender, job, moves.message.phase + 1, get_run(push),
@@ -360,6 +366,11 @@ void BarrierPredictor::apply_moves(NodeId sender, Job* job, const Moves& moves) 
   });
   pages_.mapping.map_runs(grants_);
   grants_.clear();
+  if (job != nullptr) {
+    const size_t unpacked_count = (pages_.table.get_visit_count() - visit_count) / PageTable::kBlockPageCount;
+    extra_block_count_ = std::min(extra_block_count_ + unpacked_count, kMaxExtraBlockCount);
+    pages_.table.set_extra_block_count(extra_block_count_);
+  }
 }
 
 // A push that is ignored is like a copy that was evicted. One for a page whose ownership is awaited must be kept,

@@ -108,6 +108,8 @@ class BarrierPredictor : public BarrierObserver, public AsyncScope {
   absl::flat_hash_map<ClientId, std::vector<std::shared_ptr<AccessRequest>>> transfer_requests_;
   /// What the message that is being applied lets the tasks access.
   std::vector<PageGrant> grants_;
+  /// The blocks that moves have had to unpack. So many more stay unpacked, until the halos of a cycle all do.
+  size_t extra_block_count_ = 0;
   Epoch epoch_ = 0;
   Epoch min_epoch_ = 0;
   bool can_send_ = false;
