@@ -23,7 +23,7 @@ constexpr Duration kLateReplyPollPeriod = 10ms;
 uint64_t get_space_offset(const void* pointer) { return reinterpret_cast<uintptr_t>(pointer) - kSpaceAddress; }
 
 /// The arguments of one call. `source`, `destination` or both lie in the space.
-struct Transfer {
+struct SpaceTransfer {
   floe_client* client;
   const std::byte* source;
   std::byte* destination;
@@ -36,7 +36,7 @@ struct Transfer {
 /// Returns `send_request(timeout_seconds, reservation)`, called once `window` has room for `size` bytes. The last copy
 /// of `reservation` releases that room.
 template <typename SendRequest>
-auto call_in_window(const Transfer& transfer, TransferWindow& window, size_t size, SendRequest send_request)
+auto call_in_window(const SpaceTransfer& transfer, TransferWindow& window, size_t size, SendRequest send_request)
     -> decltype(send_request(0.0, nullptr)) {
   while (!window.acquire(size, std::min(transfer.deadline, std::chrono::steady_clock::now() + kLateReplyPollPeriod))) {
     transfer.client->connection->receive_late_replies(kLateReplyPollPeriod);
@@ -50,7 +50,7 @@ auto call_in_window(const Transfer& transfer, TransferWindow& window, size_t siz
   return send_request(transfer.timeout_ms < 0 ? -1 : std::max(0.0, to_seconds(remaining_time)), reservation);
 }
 
-Result<Buffer> read_piece(const Transfer& transfer, std::span<const std::byte> source) {
+Result<Buffer> read_piece(const SpaceTransfer& transfer, std::span<const std::byte> source) {
   if (!is_in_space(source.data())) {
     return Buffer::copy_from(source);
   }
@@ -70,7 +70,7 @@ Result<Buffer> read_piece(const Transfer& transfer, std::span<const std::byte> s
   return reply->payload;
 }
 
-Result<> write_piece(Transfer& transfer, std::byte* destination, const Buffer& data) {
+Result<> write_piece(SpaceTransfer& transfer, std::byte* destination, const Buffer& data) {
   if (!is_in_space(destination)) {
     std::ranges::copy(data.span(), destination);
     return Ok{};
@@ -86,7 +86,7 @@ Result<> write_piece(Transfer& transfer, std::byte* destination, const Buffer& d
 }
 
 /// Copies as memmove does, in pieces that are split at the page boundaries of `shared_pointer`, until one fails.
-Result<> run_transfer(Transfer& transfer, const void* shared_pointer, const char* parameter_name) {
+Result<> run_transfer(SpaceTransfer& transfer, const void* shared_pointer, const char* parameter_name) {
   FLOE_RETURN_IF_ERROR(check_not_null(transfer.client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(shared_pointer, parameter_name));
   FLOE_RETURN_IF_ERROR(check_not_null(transfer.source, "source"));
@@ -116,7 +116,7 @@ Result<> run_transfer(Transfer& transfer, const void* shared_pointer, const char
   return Ok{};
 }
 
-floe_status run_transfer_call(Transfer transfer, const void* shared_pointer, const char* parameter_name) {
+floe_status run_transfer_call(SpaceTransfer transfer, const void* shared_pointer, const char* parameter_name) {
   const floe_status status = run_api_call([&] { return run_transfer(transfer, shared_pointer, parameter_name); });
   return transfer.is_write_abandoned ? FLOE_OUTCOME_UNKNOWN : status;
 }
@@ -125,13 +125,13 @@ floe_status run_transfer_call(Transfer transfer, const void* shared_pointer, con
 }  // namespace floe
 
 floe_status floe_read(floe_client* client, const void* shared_source, void* destination, size_t size, int timeout_ms) {
-  const floe::Transfer transfer{client, static_cast<const std::byte*>(shared_source),
-                                static_cast<std::byte*>(destination), size, timeout_ms};
+  const floe::SpaceTransfer transfer{client, static_cast<const std::byte*>(shared_source),
+                                     static_cast<std::byte*>(destination), size, timeout_ms};
   return floe::run_transfer_call(transfer, shared_source, "shared_source");
 }
 
 floe_status floe_write(floe_client* client, void* shared_destination, const void* source, size_t size, int timeout_ms) {
-  const floe::Transfer transfer{client, static_cast<const std::byte*>(source),
-                                static_cast<std::byte*>(shared_destination), size, timeout_ms};
+  const floe::SpaceTransfer transfer{client, static_cast<const std::byte*>(source),
+                                     static_cast<std::byte*>(shared_destination), size, timeout_ms};
   return floe::run_transfer_call(transfer, shared_destination, "shared_destination");
 }
