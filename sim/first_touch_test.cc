@@ -68,6 +68,49 @@ TEST_F(FirstTouch, ReadBeforeEachWrite) {
   EXPECT_LT(count_round_trips(kNode1, list_offsets(kPageCount, std::identity()), true), 4 * kChunkCount);
 }
 
+/// The first two steps of the three-dimensional floe-ocean in a block with land. A row has four fields of 44 pages.
+TEST_F(FirstTouch, RowsOfFieldsThatAreSkippedOrReadFirst) {
+  constexpr uint64_t kFieldPageCount = 44;
+  constexpr uint64_t kRowPageCount = 4 * kFieldPageCount + 1;
+  constexpr uint64_t kRowCount = kPageCount / 2 / kRowPageCount;
+  const auto list_field_offsets = [](uint64_t first_row, uint64_t row_count, uint64_t first_field) {
+    return list_offsets(row_count * 2 * kFieldPageCount, [=](uint64_t index) {
+      return (first_row + index / (2 * kFieldPageCount)) * kRowPageCount + (first_field + index % 2) * kFieldPageCount +
+             index / 2 % kFieldPageCount;
+    });
+  };
+  const TimePoint start_time = cluster->get_scheduler().now();
+  count_round_trips(kNode1, list_field_offsets(0, 4, 2));
+  const ClientThread thread = make_thread(kNode1);
+  for (uint64_t offset = 0; offset < kRowCount * kRowPageCount; ++offset) {
+    wait_for(cluster->get_machine(kNode1).mapping.load(thread, (first_page + offset) * kPageSize));
+  }
+  for (const uint64_t first_row : {kRowCount, uint64_t{0}}) {
+    count_round_trips(kNode1, list_field_offsets(first_row, kRowCount, 0));
+    count_round_trips(kNode1, list_field_offsets(first_row, kRowCount, 2));
+  }
+  EXPECT_LT(count_round_trips_since(start_time), 3 * kChunkCount);
+}
+
+TEST_F(FirstTouch, DensePassTakesFewFaults) {
+  count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset));
+  EXPECT_GT(get_probe_count("coherence.dense_chunk_mapped"), 0);
+  EXPECT_LT(get_space(kNode1).get_pages().write_fault_count, 20 * kChunkCount);
+}
+
+TEST_F(FirstTouch, SparsePassAfterADenseOneGetsFewPages) {
+  constexpr uint64_t kDensePageCount = 4 * kChunkPageCount;
+  count_round_trips(kNode1, list_offsets(kDensePageCount, get_interleaved_offset));
+  const auto get_sparse_offset = [](uint64_t index) { return (index + 4) * kChunkPageCount + mix_bits(index) % 256; };
+  count_round_trips(kNode1, list_offsets(kChunkCount - 4, get_sparse_offset));
+  EXPECT_LT(get_space(kNode1).get_dirty_budget().get_used(), kDensePageCount + 16 * kChunkPageCount);
+}
+
+TEST_F(FirstTouch, NodeThatOnlyReadsClaimsNothing) {
+  expect_pages(kNode1, {first_page, 4 * kChunkPageCount}, 0);
+  EXPECT_EQ(get_probe_count("coherence.claim"), 0);
+}
+
 TEST_F(FirstTouch, LeavesTheWrittenPagesOfTheNextPartition) {
   constexpr uint64_t kPartitionPageCount = kPageCount / 2;
   store_pages(kNode2, {first_page + kPartitionPageCount, 4 * kChunkPageCount}, 9);

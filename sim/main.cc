@@ -24,6 +24,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.chunk_filled",
     "coherence.compaction",
     "coherence.copies_released",
+    "coherence.dense_chunk_mapped",
     "coherence.filled_pages_reclaimed",
     "coherence.frames_prepared",
     "coherence.gradual_deletion",

@@ -151,8 +151,15 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
 void FaultHandler::request_next_pages(Thread& thread, const PageFault& fault, PageRun run) {
   const PageRun region = access_.get_region(fault.page);
   PageRun prefetch_run = thread.predictor.get_prefetch_run(region);
+  if (thread.request->is_zero) {
+    first_accesses_.record_fault(run, fault.access);
+    // A long stream of writes has its own extension, which stops nearer to its end.
+    if (fault.access == Access::kRead || thread.predictor.get_stream_page_count() < kChunkPageCount) {
+      first_accesses_.map_chunk_if_dense(fault.client, fault.page, fault.access,
+                                         [&](PageRun zero_run) { map_unfaulted_run(fault, zero_run); });
+    }
+  }
   if (thread.request->is_first_write) {
-    access_.claim_surrounding_pages(run.count > kMaxRunPageCount ? run.end() - 1 : fault.page);
     // A page that a claim did not get belongs to another node's partition.
     prefetch_run = pages_.table.take_while(prefetch_run,
                                            [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned(); });

@@ -9,6 +9,7 @@
 #include "coherence/pages/page_access.h"
 #include "coherence/prediction/barrier_predictor.h"
 #include "coherence/prediction/chunk_filler.h"
+#include "coherence/prediction/first_access_predictor.h"
 #include "coherence/prediction/run_predictor.h"
 #include "coherence/prediction/stride_predictor.h"
 #include "coherence/prediction/sweep_predictor.h"
@@ -78,6 +79,7 @@ class FaultHandler : public AsyncScope {
   UnusedPageMover& unused_page_mover_;
   WriteExtender extender_{pages_, cache_, writeback_, access_};
   ChunkFiller filler_{clock_, pages_, cache_, writeback_, access_, extender_};
+  FirstAccessPredictor first_accesses_{clock_, pages_, access_, extender_};
   absl::btree_map<std::pair<ClientId, uint32_t>, std::shared_ptr<Thread>> threads_;
 };
 

@@ -53,6 +53,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
 
   const PageEntry& entry = pages_.table[page];
   request->is_first_write = access == Access::kWrite && entry.is_owned() && entry.storage == Storage::kZero;
+  request->is_zero = entry.is_owned() ? entry.storage == Storage::kZero : requester_.is_new_zero_copy(page);
   while (!allows_access(page, entry)) {
     if (entry.is_unreadable) {
       return complete(*request, make_error(ErrorCode::kDataLoss, "the page at address {:#x} is unreadable",
@@ -78,6 +79,7 @@ void PageAccess::acquire(std::shared_ptr<AccessRequest> request) {
       const StallMeter::Stall stall = is_stall ? pages_.write_stalls.begin_stall() : nullptr;
       return pages_.wait(blocker, page, [this, request = std::move(request), stall] { acquire(request); });
     }
+    request->is_zero = request->is_zero || (entry.is_owned() && entry.storage == Storage::kZero);  // At its home.
   }
   const PageRun allowed_run = pages_.table.take_while(window, allows_access);
   if (request->client) {
@@ -121,15 +123,6 @@ void PageAccess::prefetch(PageRun range, Access access, uint64_t request_page_co
         (!entry.is_owned() || (entry.storage == Storage::kZero && !std::exchange(has_allocated, true)))) {
       advance({page, std::min({range.end() - page, get_chunk_end(page) - page, request_page_count})}, access,
               Urgency::kPrefetch);
-    }
-  }
-}
-
-void PageAccess::claim_surrounding_pages(PageIndex page) {
-  if (level_ < StopLevel::kTransfersStopped && requester_.may_claim_pages()) {
-    for (const PageRun run : predict_claims(pages_.table, page, get_region(page))) {
-      count_probe<"coherence.claim">();
-      requester_.claim_pages(run);
     }
   }
 }

@@ -28,6 +28,8 @@ struct AccessRequest {
   std::optional<ClientId> client;
   /// Set by `acquire` if this is a write, and the first page had not been written or was discarded.
   bool is_first_write = false;
+  /// The same for any access. It is set for a copy only if that has arrived for this request.
+  bool is_zero = false;
   bool is_prediction = false;  ///< No thread has reached the pages, so they start no read-ahead.
 };
 
@@ -48,10 +50,8 @@ class PageAccess : public AsyncScope {
                 bool uses_all_credit = false);
   /// Whether so many pages are on their way to this node that `prefetch` requests no more.
   bool is_link_full() const { return !grants_.admits_prefetch(requester_.get_awaited_page_count() * kPageSize); }
-  /// Claims untouched pages around `page`; see `predict_claims`. Does nothing during a stop. Only for the `on_ready` of
-  /// a request to write `page`.
-  void claim_surrounding_pages(PageIndex page);
-  /// The same for all the untouched pages of `range`, which is in one chunk.
+  /// Claims the untouched pages of `range`, which is in one chunk; see `predict_claims`. Does nothing during a stop.
+  /// Only for the `on_ready` of a request, while a page of that region is writable.
   void claim_pages(PageRun range);
   /// `page` is in a region.
   PageRun get_region(PageIndex page) const { return get_region_pages(regions_, page); }

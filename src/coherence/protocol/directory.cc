@@ -28,6 +28,7 @@ bool Directory::claim_untouched(PageRun run) {
     pages_.table.take_ownership(page, Storage::kZero, {});
   }
   set_owner(claimed_run, messenger_.get_self());
+  pages_.unused_pages.insert(claimed_run);
   return claimed_run.count > 0;
 }
 

@@ -209,7 +209,8 @@ void Requester::request_zeroed_pages(PageRun window, std::function<bool()> is_ca
 
 void Requester::claim_pages(PageRun run) {
   const NodeId home = homes_.get_page_home(run.first);
-  const auto set_hints = [this, run, home](PageRun /*granted_run*/) {
+  const auto set_hints = [this, run, home](PageRun granted_run) {
+    pages_.unused_pages.insert(granted_run);
     for (const PageIndex page : run.get_pages()) {
       if (PageEntry& entry = pages_.table[page]; entry.role == Role::kNone && entry.peer == NodeId::kNone) {
         entry.peer = home;
@@ -291,6 +292,7 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
     next.peer = owner;
   }
 
+  last_zero_copies_ = grant.payload.empty() ? run : PageRun();
   pages_.table[run.first].is_unreadable = run.count == 0;
   pages_.waiters.wake(requested_run);
   pages_.table[run.first].is_unreadable = false;

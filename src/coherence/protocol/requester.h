@@ -39,6 +39,8 @@ class Requester : public AsyncScope {
   PageRun request_unused_pages(PageRun window);
   /// False for a node that is no home, such as a battery node: it can be dropped only while it owns no page.
   bool may_claim_pages() const { return homes_.is_home(messenger_.get_self()); }
+  /// Whether the last read grant brought `page`, and it was zero.
+  bool is_new_zero_copy(PageIndex page) const { return last_zero_copies_.contains(page); }
   /// Whether a recent read grant took so long that it probably waited for its owner's link.
   bool are_reads_congested() const { return clock_.now() < congestion_end_time_; }
 
@@ -102,6 +104,7 @@ class Requester : public AsyncScope {
   std::array<uint32_t, 2> incomplete_count_by_access_{};
   uint64_t awaited_page_count_ = 0;
   uint64_t last_read_id_ = 0;
+  PageRun last_zero_copies_;
   TimePoint congestion_end_time_;
   Condition request_completed_;
 };
