@@ -46,7 +46,7 @@ if(FLOE_BUILD_TESTS)
 endif()
 
 # Each directory depends only on directories that precede it.
-foreach(directory base env tls wire sync ipc store coherence jobs power control leader node linux client mpi cli)
+foreach(directory base env tls wire sync ipc store coherence jobs power control backup leader node linux client mpi cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bindings)

@@ -13,6 +13,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "sim/backup_restoration.h"
 #include "sim/simulation.h"
 
 namespace floe::sim {
@@ -89,6 +90,7 @@ struct Options {
   bool checks_replay = false;
   bool requires_probes = false;
   bool has_only_groups = false;
+  bool always_has_backups = false;
 };
 
 /// For each probe, in the order of get_probe_counts, the number of child processes in which it ran.
@@ -99,10 +101,27 @@ std::span<uint64_t> map_probe_totals() {
   return {static_cast<uint64_t*>(address), count};
 }
 
+/// Runs the scenario without groups, and returns the trace hash.
+uint64_t run_default_scenario(const Options& options, uint64_t seed) {
+  constexpr uint64_t kBackupSeedInterval = 7;
+  Scenario scenario = draw_scenario(seed, options.limits);
+  if (!options.always_has_backups && seed % kBackupSeedInterval != 0) {
+    return Simulation(scenario).run();
+  }
+  scenario.has_backups = true;
+  scenario.job.has_scratch_page = false;  // It needs the MemoryOracle, which the second cluster lacks.
+  std::optional<Simulation> simulation(std::in_place, scenario);
+  const uint64_t trace_hash = simulation->run();
+  SurvivingFiles files = simulation->draw_surviving_files();
+  simulation.reset();
+  restore_backup_under_faults(scenario, std::move(files));
+  return trace_hash;
+}
+
 /// Returns the trace hash.
 uint64_t run_scenarios(const Options& options, uint64_t seed) {
   constexpr uint64_t kGroupSeedInterval = 8;
-  uint64_t trace_hash = options.has_only_groups ? 0 : Simulation(draw_scenario(seed, options.limits)).run();
+  uint64_t trace_hash = options.has_only_groups ? 0 : run_default_scenario(options, seed);
   if (options.has_only_groups || seed % kGroupSeedInterval == 0) {
     trace_hash ^= Simulation(draw_group_scenario(seed, options.limits)).run();
   }
@@ -198,6 +217,7 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()).description(""));
   app.add_flag("--groups", options.has_only_groups,
                "Run only the scenario with named groups. Default: after the other, for every 8th seed");
+  app.add_flag("--backups", options.always_has_backups, "Write and restore backups. Default: for every 7th seed");
   app.add_flag("--require-probes", options.requires_probes, "Fail if a probe never ran");
   app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);
   app.add_option("--timeout", options.timeout_seconds, "Real seconds after which a seed fails. 0: unlimited");

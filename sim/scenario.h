@@ -72,6 +72,8 @@ struct Scenario {
   /// Events are drawn from these. A seed uses few kinds, so that it tries many combinations of each.
   std::vector<EventKind> event_kinds;
   size_t event_count = 0;
+  /// A BackupDriver runs beside the events.
+  bool has_backups = false;
   /// If not 0, a GroupDriver with so many groups replaces the workloads, and `job` is the template of its jobs.
   size_t group_count = 0;
 };

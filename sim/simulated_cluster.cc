@@ -16,10 +16,12 @@ std::string make_address(NodeId node) { return fmt::format("machine{}:7000", nod
 class SimulatedCluster::NodeProcess : public AsyncScope {
  public:
   NodeProcess(SimulatedMachine& machine, const NodeOptions& options, const std::map<std::string, Program>& programs,
-              std::shared_ptr<SimulatedTaskFiles> files)
+              std::shared_ptr<SimulatedTaskFiles> files, SimulatedFileServer& file_server)
       : machine_(machine),
+        shared_files_(machine.clock, file_server, to_index(machine.id)),
         node_({machine.clock, machine.random, machine.compute, machine.network, machine.disk, machine.creation_token,
-               machine.mapping, machine.metadata, launcher_, machine.member_file, &machine.power},
+               machine.mapping, machine.metadata, launcher_, machine.member_file, &machine.power, nullptr,
+               &shared_files_},
               options) {
     for (const auto& [path, program] : programs) {
       launcher_.register_program(
@@ -65,6 +67,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   SimulatedMachine& machine_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Promise<Packet>> pending_calls_;
+  SimulatedSharedFiles shared_files_;
   SimulatedLauncher launcher_{machine_.clock};
   Node node_;
 };
@@ -102,7 +105,7 @@ void SimulatedCluster::start(NodeId node) {
   exit_errors_.erase(node);
   ++start_counts_[node];
   NodeProcess& process = *(processes_[node] = std::make_unique<NodeProcess>(get_machine(node), node_options_.at(node),
-                                                                            programs_, task_files_));
+                                                                            programs_, task_files_, file_server_));
   process.run().then(process.guard([this, node](const Result<>& result) {
     exit_errors_.emplace(node, result ? Error{ErrorCode::kSystem, "exited with no error"} : result.error());
     crash(node);

@@ -8,6 +8,7 @@
 #include "control/node_options.h"
 #include "control/participant.h"
 #include "sim/env/simulated_launcher.h"
+#include "sim/env/simulated_shared_files.h"
 #include "sim/env/simulated_world.h"
 #include "wire/admin.fbs.h"
 
@@ -57,6 +58,7 @@ class SimulatedCluster : public AsyncScope {
   /// Takes effect at each node's next start.
   void register_program(const std::string& path, Program program) { programs_[path] = std::move(program); }
   SimulatedTaskFiles& get_task_files() { return *task_files_; }
+  SimulatedFileServer& get_file_server() { return file_server_; }
 
   /// Adds a machine whose seeds are the initial nodes, without starting it.
   NodeId add_node();
@@ -141,6 +143,7 @@ class SimulatedCluster : public AsyncScope {
   std::map<NodeId, NodeOptions> node_options_;
   std::map<std::string, Program> programs_;
   const std::shared_ptr<SimulatedTaskFiles> task_files_ = std::make_shared<SimulatedTaskFiles>();
+  SimulatedFileServer file_server_;
   std::map<NodeId, Error> exit_errors_;
   std::map<NodeId, uint64_t> start_counts_;
   std::map<NodeId, std::unique_ptr<NodeProcess>> processes_;

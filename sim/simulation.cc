@@ -91,6 +91,9 @@ void Simulation::set_up() {
   save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
   first_cut_ = get_last_cut(cluster_.get_record());
   start_clients();
+  if (scenario_.has_backups) {
+    backups_.emplace(cluster_, operator_, region_, first_cut_);
+  }
 }
 
 void Simulation::start_clients() {
@@ -344,6 +347,9 @@ void Simulation::check_final_state() {
   save_cut(draw_one_of(random_, {wire::CutKind::kFreeze, wire::CutKind::kCheckpoint}));
   faults_.cycle_power();
   recover();
+  if (backups_) {
+    backups_->finish();
+  }
   clients_.reset();
   if (groups_) {
     groups_->stop_clients();

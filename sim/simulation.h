@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/backup_driver.h"
 #include "sim/client_pool.h"
 #include "sim/fault_injector.h"
 #include "sim/group_driver.h"
@@ -17,6 +18,8 @@ class Simulation : public AsyncScope {
 
   /// Returns the trace hash.
   uint64_t run();
+  /// After the `run` of a scenario with backups.
+  SurvivingFiles draw_surviving_files() { return backups_->draw_surviving_files(); }
 
  private:
   void set_up();
@@ -63,6 +66,7 @@ class Simulation : public AsyncScope {
   std::set<NodeId> detaching_nodes_;
   /// Each may request a thaw until it is ready.
   std::vector<Future<>> freeze_events_;
+  std::optional<BackupDriver> backups_;
   std::optional<ClientPool> clients_;
   std::optional<GroupDriver> groups_;
 };

@@ -32,6 +32,15 @@ def make_command(output_path, refinement, step_count, level_count=0):
             f"--refine={refinement}", f"--output={output_path}", *options]
 
 
+def make_slow_command(directory, step_count):
+    """The three-dimensional model, which is slow until the file "slow" is removed."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", directory / "slow.so"], input=SLOW_EXCHANGE, text=True,
+                   check=True)
+    (directory / "slow").touch()
+    return ["env", f"--chdir={directory}", f"LD_PRELOAD={directory / 'slow.so'}",
+            *make_command(directory / "job.nc", 1, step_count, 5)]
+
+
 def parse_digest(output):
     (digest,) = re.findall(r"sha256=(\w+)", output)
     return digest
@@ -74,11 +83,7 @@ def test_three_dimensional_job_equals_the_reference(cluster, tmp_path, task_coun
 def test_three_dimensional_job_survives_a_power_cut_two_lost_disks_a_detach_and_a_death(cluster, tmp_path):
     step_count = 300
     cluster.create(7, checkpoint_interval="1h", node_timeout="10s")
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "slow.so"], input=SLOW_EXCHANGE, text=True,
-                   check=True)
-    (tmp_path / "slow").touch()  # The job must not end before the last fault.
-    command = ["env", f"--chdir={tmp_path}", f"LD_PRELOAD={tmp_path / 'slow.so'}",
-               *make_command(tmp_path / "job.nc", 1, step_count, 5)]
+    command = make_slow_command(tmp_path, step_count)  # The job must not end before the last fault.
     cluster.run("run", "--name=ocean", "--tasks=7", "--no-balance", "--background", "--", *command)
     cluster.wait_for_step("ocean", 5)
     assert cluster.run_json("freeze", "--alarm")["redundancy"] == 2
@@ -96,6 +101,26 @@ def test_three_dimensional_job_survives_a_power_cut_two_lost_disks_a_detach_and_
     wait_until(lambda: cluster.get_status()["generation"] > generation, "the cluster rolls back", timeout=120)
     cluster.run("wait", "ocean")
     assert parse_digest(cluster.run("logs", "ocean").stdout) == expected_digest
+    assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
+
+
+@pytest.mark.parametrize("source_count, target_count", [(5, 2), (1, 4)])
+def test_three_dimensional_job_continues_from_a_backup(cluster, make_cluster, tmp_path, source_count, target_count):
+    cluster.create(source_count, checkpoint_interval="off")
+    cluster.run("run", "--name=ocean", "--tasks=7", "--background", "--", *make_slow_command(tmp_path, 300))
+    cluster.wait_for_step("ocean", 5)
+    cluster.run("checkpoint")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.cut_power()
+    target = make_cluster()
+    target.create(target_count)
+    target.run("restore", "--from", tmp_path / "backup")
+    target.wait_for_step("ocean", target.get_job("ocean")["step_index"] + 2)
+    assert {task["node"] for task in target.run_json("tasks", "ocean")["tasks"]} == set(range(target_count))
+    (tmp_path / "slow").unlink()
+    expected_digest = run_reference(tmp_path / "reference.nc", 1, 300, 5)
+    target.run("wait", "ocean")
+    assert parse_digest(target.run("logs", "ocean").stdout) == expected_digest
     assert (tmp_path / "job.nc").read_bytes() == (tmp_path / "reference.nc").read_bytes()
 
 

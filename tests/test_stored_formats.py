@@ -12,6 +12,9 @@ encoding, word size and order. The region "pages" is `make_format_3_image`, and 
 format-4.tar.gz holds the disks of 3 nodes. Its last cut is a freeze of two groups. The region "pages" of the default
 group is `make_format_4_image`, in packed units, and the region "notes" of the group "notes" is the text "notes".
 
+backup-1.tar.gz holds a backup. Its region "pages" is `make_format_4_image` and then `make_format_3_image`, its region
+"noise" of the group "notes" has a raw block, and its finished job printed "hello".
+
 handover-image.tar.gz holds the disks of 5 nodes after a power cut. Cut 1 has a region filled with seed 1. Node 4 then
 filled it with seed 2 and detached, so the record has a hand-over image, which later releases lack. Node 3 is leaving.
 
@@ -136,6 +139,21 @@ def test_format_version_4_restores(cluster, tmp_path):
     for region, expected in (("pages", make_format_4_image()), ("notes", b"notes")):
         cluster.run("export", region, tmp_path / region)
         assert (tmp_path / region).read_bytes() == expected
+
+
+def test_backup_of_version_1_restores(cluster, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "backup-1.tar.gz") as archive:
+        archive.extractall(tmp_path)
+    cluster.create(2)
+    cluster.run("restore", "--from", tmp_path / "backup-1")
+    assert [(region["name"], region["group"], region["address"]) for region in cluster.get_status()["regions"]] == [
+        ("pages", "default", "0x200000000000"), ("noise", "notes", "0x200000400000"),
+    ]
+    noise = hashlib.shake_128(b"floe").digest(8192)
+    for region, expected in (("pages", make_format_4_image() + make_format_3_image()), ("noise", noise)):
+        cluster.run("export", region, tmp_path / region)
+        assert (tmp_path / region).read_bytes() == expected
+    assert cluster.run("logs", "greeting").stdout == "hello\n"
 
 
 def test_record_with_a_handover_image_and_a_leaving_node_restores(cluster):

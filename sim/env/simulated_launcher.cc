@@ -72,8 +72,9 @@ void SimulatedProcess::write_record(uint64_t step_index) {
 
 void SimulatedProcess::close_file() {
   if (buffered_records_) {
-    launcher_.files_->append_records(command_.job_id, command_.files.version,
-                                     *std::exchange(buffered_records_, std::nullopt));
+    launcher_.files_->append_records(command_.job_id,
+                                     command_.files.undo_log_id != 0 ? command_.files.undo_log_id : command_.job_id,
+                                     command_.files.version, *std::exchange(buffered_records_, std::nullopt));
   }
 }
 
@@ -110,8 +111,10 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
   }
   void mark_started() override {}
   std::vector<FileEvent> take_file_events() override {
-    return std::vector<FileEvent>(
-        process_ && process_->has_open_file() && !std::exchange(has_reported_file_, true) ? 1 : 0);
+    if (!process_ || !process_->has_open_file() || std::exchange(has_reported_file_, true)) {
+      return {};
+    }
+    return {{FileEventKind::kOpened}, {FileEventKind::kLogged}};
   }
   OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const override {
     if (!process_ || !process_->has_open_file()) {
@@ -179,7 +182,11 @@ Result<std::shared_ptr<SharedMemory>> SimulatedLauncher::create_shared_memory(si
 }
 
 Future<std::vector<std::string>> SimulatedLauncher::roll_back_files(FileRollback rollback) {
-  return std::vector<std::string>(files_->roll_back_file(rollback) ? 0 : 1, kFilePath);
+  std::vector<std::string> paths(files_->roll_back_file(rollback) ? 0 : 1, kFilePath);
+  if (!files_->has_complete_logs(rollback)) {
+    paths.push_back(rollback.location.working_directory + "/");
+  }
+  return paths;
 }
 
 Future<> SimulatedLauncher::expire_undo_logs(UndoLogLocation location, FileVersion first_version) {

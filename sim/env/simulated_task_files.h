@@ -14,41 +14,55 @@ class SimulatedTaskFiles {
   using Record = std::pair<uint32_t, uint64_t>;
   using Records = std::vector<Record>;
 
-  const Records& get_records(uint64_t job_id) { return files_[job_id].records; }
+  const Records& get_records(uint64_t job_id) { return files_[job_id]; }
 
-  void append_records(uint64_t job_id, FileVersion version, const Records& records) {
-    File& file = files_[job_id];
-    file.origins.try_emplace(version, file.records);
-    file.records.insert(file.records.end(), records.begin(), records.end());
+  void append_records(uint64_t job_id, uint64_t log_id, FileVersion version, const Records& records) {
+    Records& file = files_[job_id];
+    logs_[log_id].job_id = job_id;
+    logs_[log_id].origins.try_emplace(version, file);
+    file.insert(file.end(), records.begin(), records.end());
+  }
+
+  /// Whether no log that `rollback` needs can have expired.
+  bool has_complete_logs(const FileRollback& rollback) {
+    const auto& origins = logs_[rollback.location.job_id].origins;
+    return rollback.source_write_version == 0 ||
+           (!origins.empty() && origins.begin()->first <= rollback.source_write_version);
   }
 
   /// Returns whether the file is restored.
   bool roll_back_file(const FileRollback& rollback) {
-    File& file = files_[rollback.location.job_id];
-    const auto origin = file.origins.lower_bound(rollback.target_version);
-    if (origin == file.origins.end() || rollback.omits_shared_files) {
+    Log& log = logs_[rollback.location.job_id];
+    if (rollback.omits_shared_files) {
+      return true;
+    }
+    const auto origin = log.origins.lower_bound(rollback.target_version);
+    if (origin == log.origins.end()) {
       return true;
     }
     if (!rollback.is_listing_only) {
-      file.origins.try_emplace(rollback.own_version, file.records);
-      file.records = origin->second;
+      log.origins.try_emplace(rollback.own_version, files_[log.job_id]);
+      files_[log.job_id] = origin->second;
     }
     return !rollback.is_listing_only;
   }
 
-  void expire_origins(uint64_t job_id, FileVersion first_version) {
-    std::map<FileVersion, Records>& origins = files_[job_id].origins;
+  void expire_origins(uint64_t log_id, FileVersion first_version) {
+    std::map<FileVersion, Records>& origins = logs_[log_id].origins;
     origins.erase(origins.begin(), origins.lower_bound(first_version));
   }
 
  private:
-  struct File {
-    Records records;
+  struct Log {
+    uint64_t job_id = 0;
     /// The records before the first change in each version.
     std::map<FileVersion, Records> origins;
   };
 
-  std::map<uint64_t, File> files_;
+  /// By job id.
+  std::map<uint64_t, Records> files_;
+  /// By the id in their UndoLogLocation.
+  std::map<uint64_t, Log> logs_;
 };
 
 }  // namespace floe::sim

@@ -6,6 +6,7 @@
 #include "cli/cluster/detach_command.h"
 #include "cli/cluster/lifecycle_commands.h"
 #include "cli/command_parser.h"
+#include "cli/cuts/backup_commands.h"
 #include "cli/cuts/cut_commands.h"
 #include "cli/cuts/region_commands.h"
 #include "cli/cuts/restore_command.h"
@@ -269,9 +270,11 @@ class CommandLine : public CommandParser {
     freeze->add_flag("--alarm", freeze_.is_alarm, "On failure, stay stopped and retry");
     add_cluster_command("thaw", "Admit writes again", thaw_cluster);
 
-    CLI::App* restore = add_cluster_command(
-        "restore", "Roll the space and every job back to a cut",
-        [this](const auto& cluster) { return restore_cut(cluster, restore_, is_restore_confirmed_); });
+    CLI::App* restore =
+        add_cluster_command("restore", "Roll the space and every job back to a cut", [this](const auto& cluster) {
+          return backup_directory_ ? restore_backup(cluster, *backup_directory_, restore_.is_paused)
+                                   : restore_cut(cluster, restore_, is_restore_confirmed_);
+        });
     add_cut_id(restore, "--cut", restore_.cut, "The cut (default: the last one saved or restored)");
     add_node_list(restore, "--without", restore_.absent_nodes, "Nodes that never come back");
     restore->add_flag("--powered-off", restore_.are_absent_nodes_off,
@@ -279,6 +282,16 @@ class CommandLine : public CommandParser {
     add_group_list(restore, restore_.groups, "Roll back only this group; may be repeated")->excludes("--without");
     restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
     restore->add_flag("-y,--yes", is_restore_confirmed_, "Do not ask on a terminal");
+    restore->add_option("--from", backup_directory_, "Load this backup into a cluster that has no region or job")
+        ->type_name("DIRECTORY")
+        ->excludes("--cut", "--without", "--powered-off", "--group");
+
+    CLI::App* backup = add_cluster_command(
+        "backup", "Copy a cut into a directory that every node can reach",
+        [this](const auto& cluster) { return back_up_cut(cluster, *backup_directory_, cut_, backup_groups_); });
+    backup->add_option("directory", backup_directory_, "A new or empty directory")->required();
+    add_cut_id(backup, "--cut", cut_, "The cut (default: the last one of each group)");
+    add_group_list(backup, backup_groups_, "Copy only this group; may be repeated");
 
     add_cluster_command("cuts", "List the retained cuts", list_cuts);
     for (const bool is_pinned : {true, false}) {
@@ -290,6 +303,12 @@ class CommandLine : public CommandParser {
     CLI::App* verify = add_cluster_command("verify", "Check the checksums, redundancy and ownership of a cut",
                                            [this](const auto& cluster) { return verify_cut(cluster, cut_); });
     add_cut_id(verify, "--cut", cut_, "The cut (default: the last one saved or restored)");
+    verify->add_option("--from", backup_directory_, "Check every file of this backup instead, with no cluster")
+        ->type_name("DIRECTORY")
+        ->excludes("--cut")
+        ->each([this, verify](const std::string& directory) {
+          replace_handler(verify, [directory] { return verify_backup(directory); });
+        });
   }
 
   void add_region_commands() {
@@ -354,6 +373,8 @@ class CommandLine : public CommandParser {
   std::string group_;
   std::string file_;
   CutId cut_ = kNoCut;
+  std::optional<std::string> backup_directory_;
+  GroupScope backup_groups_;
   UpOptions up_;
   NodeCommandOptions node_;
   TopOptions top_;

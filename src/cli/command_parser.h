@@ -24,6 +24,9 @@ class CommandParser {
   /// Adds a command that needs an existing cluster.
   CLI::App* add_cluster_command(const std::string& name, const std::string& description, ClusterHandler handler);
 
+  /// Makes `command` one that needs no cluster. For an option's callback.
+  void replace_handler(const CLI::App* command, Handler handler) { commands_.at(command) = {std::move(handler)}; }
+
   /// A usage error or a failed handler is a report with an error.
   Report run_command(int argument_count, char** arguments);
 

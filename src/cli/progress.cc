@@ -39,6 +39,10 @@ void show_progress(std::string_view text) {
   last_output_time = get_time();
 }
 
+std::string format_bar(uint64_t done_count, uint64_t total_count, size_t width) {
+  return fmt::format("[{:.<{}}]", std::string(total_count == 0 ? width : width * done_count / total_count, '#'), width);
+}
+
 void clear_progress() {
   if (std::exchange(is_line_shown, false)) {
     std::cerr << "\r\x1b[K";

@@ -37,6 +37,8 @@ enum class FileEventKind : uint8_t {
   kDamaged,
   /// The task may change files without an undo log. It has no path.
   kUnlogged,
+  /// The task has made a change that needs an undo log. It has no path.
+  kLogged,
   /// The task has loaded code. The path is "SHA256 PATH".
   kCodeLoaded,
   /// A write below this path was refused, since it is one of the job's `mounts` but is not mounted here.
@@ -123,8 +125,11 @@ struct FileRollback {
   bool must_log_changes = false;
   /// Another machine has already restored the files that all machines share.
   bool omits_shared_files = false;
-  /// No retained cut has kept the logs. Unless they reach back to `target_version`, the working directory is named.
-  bool may_have_expired = false;
+  /// If not 0, the logs are those of a backup's source, and its first after the cut has this version. No retained cut
+  /// has kept them, so the working directory is named unless they reach back that far.
+  FileVersion source_write_version = 0;
+  /// That cluster's `undo_directory`, which may be empty.
+  std::string source_undo_directory;
 };
 
 }  // namespace floe

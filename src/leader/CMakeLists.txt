@@ -1,1 +1,1 @@
-floe_add_library(floe_leader RECURSIVE floe_control floe_power)
+floe_add_library(floe_leader RECURSIVE floe_backup floe_power)

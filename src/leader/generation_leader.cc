@@ -171,6 +171,8 @@ void GenerationLeader::serve_requests() {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
         *this, leases_, [this, sender, request] { return lease_export(sender, request); });
   });
+  messenger_.serve<wire::LeaseCutRequestT>(
+      [this](NodeId sender, auto request) { return lease_cut(*this, context_, sender, std::move(request)); });
   messenger_.serve<wire::ReleaseExportRequestT>(
       [this](NodeId sender, auto request) { return release_export(sender, request.lease_id); });
   messenger_.serve<wire::ResumeExportRequestT>(
@@ -181,6 +183,17 @@ void GenerationLeader::serve_requests() {
       [this](NodeId sender, auto request) { return shutdowns_.prepare_exit(sender, request); });
   messenger_.serve<wire::DetachRequestT>(
       [this](NodeId /*sender*/, auto request) { return membership_.detach(std::move(request)); });
+}
+
+Future<std::shared_ptr<const LoadedCut>> GenerationLeader::load_backup(SharedFiles& files,
+                                                                       wire::RestoreBackupRequestT request) {
+  if (backup_load_) {
+    co_return make_error(ErrorCode::kUnavailable, "another backup is being restored");
+  }
+  backup_load_.emplace(context_, store_, files, stops_, reclaimer_, regions_, std::move(request));
+  const Result<std::shared_ptr<const LoadedCut>> cut = co_await backup_load_->run().as_result();
+  backup_load_.reset();
+  co_return cut;
 }
 
 Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {

@@ -9,6 +9,7 @@
 #include "leader/power/shutdown_coordinator.h"
 #include "leader/registry/job_registry.h"
 #include "leader/registry/region_registry.h"
+#include "leader/restore/backup_load.h"
 #include "leader/restore/group_restore.h"
 
 namespace floe {
@@ -40,6 +41,7 @@ class GenerationLeader : public AsyncScope {
   Future<wire::RestoreReplyT> restore_groups(wire::RestoreRequestT request) {
     return floe::restore_groups(*this, context_, store_, views_, std::move(request));
   }
+  Future<std::shared_ptr<const LoadedCut>> load_backup(SharedFiles& files, wire::RestoreBackupRequestT request);
   Future<> drop_lost_nodes_while_frozen() { return views_.drop_while_frozen(); }
   Future<> thaw(ThawCause cause, const wire::RequestTicket& ticket);
 
@@ -69,6 +71,7 @@ class GenerationLeader : public AsyncScope {
   ControllerSelector controllers_;
   FailurePolicy failures_;
   JobRegistry jobs_{context_};
+  std::optional<BackupLoad> backup_load_;
   wire::Messenger messenger_;
   bool has_reports_ = false;
   bool is_serving_ = false;

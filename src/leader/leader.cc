@@ -119,6 +119,10 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
     return supervise_future(*this, restore_unless_halting(std::move(request)),
                             [this, request_id] { return check_restore_progress(request_id); });
   });
+  messenger_.serve<wire::RestoreBackupRequestT>([this](NodeId /*sender*/, auto request) {
+    return supervise_future(*this, restore_backup(request),
+                            [this, request_id = request.ticket.id()] { return check_restore_progress(request_id); });
+  });
   messenger_.serve<wire::ThawRequestT>([this](NodeId /*sender*/, auto request) {
     return supervise_future(*this, handle_thaw(request.ticket),
                             [this, request_id = request.ticket.id()] { return check_restore_progress(request_id); });
@@ -132,6 +136,25 @@ Future<wire::RestoreReplyT> Leader::restore_groups(wire::RestoreRequestT request
   const bool is_starting = replica_.find_own_member() != nullptr && !restore_error_;
   return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kConflict,
                     "the cluster runs no generation, so only `floe restore` without --group can restore it");
+}
+
+Future<wire::RestoreReplyT> Leader::restore_backup(wire::RestoreBackupRequestT request) {
+  const bool has_begun = co_await has_request_begun(request.ticket);
+  if (has_begun) {
+    co_return co_await wait_for_restore(request.ticket);
+  }
+  if (!generation_ || !generation_->is_serving() || hooks_.shared_files == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster runs no generation; see `floe status`");
+  }
+  const std::weak_ptr<void> generation = generation_->get_lifetime();
+  std::shared_ptr<const LoadedCut> cut = co_await generation_->load_backup(*hooks_.shared_files, request);
+  co_await request_gate_.check_restore(request.ticket);
+  if (generation.expired() || generation_->is_freezing()) {  // Another Reclaimer may have swept the cut.
+    co_return make_overtaken_error("a restore or a freeze began");
+  }
+  rollback_notice_.clear();
+  const wire::RestoreRequestT restoration{.is_paused = request.is_paused, .ticket = request.ticket};
+  co_return co_await restore(restoration, 0s, Restore::Precondition::kNone, std::move(cut));
 }
 
 Future<> Leader::check_restore_progress(uint64_t request_id) {
@@ -349,7 +372,8 @@ Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request
 }
 
 Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Duration known_silence,
-                                            Restore::Precondition precondition) {
+                                            Restore::Precondition precondition,
+                                            std::shared_ptr<const LoadedCut> loaded_cut) {
   const bool is_power_on = is_powering_on();
   const bool was_paused = restore_ && restore_->get_request().is_paused;
   generation_.reset();
@@ -360,7 +384,7 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
   restore_error_.reset();
   while (true) {
     restore_ = std::make_shared<Restore>(
-        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request);
+        context_, leases_, [this]() -> Store& { return hooks_.get_store(); }, request, loaded_cut);
     const std::weak_ptr<Restore> attempt = restore_;
     const Result<wire::RestoreReplyT> reply =
         co_await restore_->run(known_silence, is_power_on, precondition).as_result();

@@ -17,6 +17,8 @@ class Leader : public AsyncScope {
     Function<Store&()> get_store;
     /// Asks the owner to destroy this object, later.
     Callback on_deposed;
+    /// As in Environment.
+    SharedFiles* shared_files = nullptr;
   };
 
   struct StartOptions {
@@ -60,7 +62,9 @@ class Leader : public AsyncScope {
   Future<HaltGate::Closure> admit_restore(wire::RequestTicket ticket);
   Future<wire::RestoreReplyT> handle_restore(wire::RestoreRequestT request);
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request, Duration known_silence,
-                                      Restore::Precondition precondition = Restore::Precondition::kNone);
+                                      Restore::Precondition precondition = Restore::Precondition::kNone,
+                                      std::shared_ptr<const LoadedCut> loaded_cut = nullptr);
+  Future<wire::RestoreReplyT> restore_backup(wire::RestoreBackupRequestT request);
   Future<wire::RestoreReplyT> restore_groups(wire::RestoreRequestT request);
   Future<> lead_generation();
   void roll_back();

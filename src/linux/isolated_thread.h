@@ -12,6 +12,8 @@ namespace floe {
 inline constexpr const char* kPageTableThreadName = "floe-page-table";
 inline constexpr const char* kFileSyncThreadName = "floe-file-sync";
 inline constexpr const char* kFileObserverThreadName = "floe-observer";
+/// It can change only the files of an attempt to write a backup.
+inline constexpr const char* kBackupThreadName = "floe-backup";
 
 /// Names the calling thread, and gives it a descriptor table of its own, with only `descriptor` unless that is -1.
 inline Result<> isolate_thread(const char* name, int descriptor) {

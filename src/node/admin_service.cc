@@ -2,6 +2,7 @@
 
 #include "control/timing.h"
 #include "leader/status.h"
+#include "wire/backup.fbs.h"
 #include "wire/mpi.fbs.h"
 
 namespace floe {
@@ -36,6 +37,7 @@ AdminService::AdminService(const NodeOptions& options, Clock& clock, wire::Clien
   forward<wire::RevokeRequestT>(kQuickRequestTimeout);
   forward<wire::PinCutRequestT>(kQuickRequestTimeout);
   forward<wire::CheckSavesRequestT>(kForever);
+  forward<wire::RestoreBackupRequestT, wire::RestoreReplyT>(kForever);
   forward<wire::VerifyRequestT, wire::VerifyReplyT>(kForever);
 }
 

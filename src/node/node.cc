@@ -14,6 +14,7 @@
 #include "control/timing.h"
 #include "leader/leader.h"
 #include "node/admin_service.h"
+#include "node/backup_service.h"
 #include "node/battery_agent.h"
 #include "node/orderly_exit.h"
 #include "node/region_service.h"
@@ -153,6 +154,9 @@ class Node::Components : public AsyncScope {
     if (generation_) {
       generation_->participant.handle_client_closed(client);
       generation_->regions.handle_client_closed(client);
+      if (generation_->backups) {
+        generation_->backups->handle_client_closed(client);
+      }
     }
   }
 
@@ -187,6 +191,10 @@ class Node::Components : public AsyncScope {
       if (is_disk_suspect(*node.replica_.find_own_member())) {
         participant.get_store().require_scrub();
       }
+      if (node.environment_.shared_files != nullptr) {
+        backups.emplace(node.options_, node.router_, node.clients_, node.environment_.random, node.replica_,
+                        participant, node.leader_client_, *node.environment_.shared_files);
+      }
     }
 
     Participant participant;
@@ -198,6 +206,7 @@ class Node::Components : public AsyncScope {
     PageReturner returner;
     RegionService regions;
     WriteWatcher watcher;
+    std::optional<BackupService> backups;
   };
 
   Error make_detached_error() const { return make_error(ErrorCode::kDisconnected, "node {} is detached", options_.id); }
@@ -336,7 +345,8 @@ class Node::Components : public AsyncScope {
       return;
     }
     Leader::Hooks hooks{.get_store = [this]() -> Store& { return generation_->participant.get_store(); },
-                        .on_deposed = [this] { post(leader_->guard([this] { leader_.reset(); })); }};
+                        .on_deposed = [this] { post(leader_->guard([this] { leader_.reset(); })); },
+                        .shared_files = environment_.shared_files};
     leader_ =
         std::make_unique<Leader>(options_, router_, tree_, replica_, ensembles_, stored.revision, std::move(hooks));
     if (!has_formed && predecessor_silence >= get_election_timeout(replica_.get_record().members.size())) {

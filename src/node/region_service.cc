@@ -17,6 +17,18 @@ Error make_ended_export_error() {
 
 }  // namespace
 
+Future<> release_export_lease(const AsyncScope& /*scope*/, Clock& clock, LeaderClient& leader, Generation generation,
+                              uint64_t lease_id) {
+  const wire::ReleaseExportRequestT request{.lease_id = lease_id};
+  while (true) {
+    const Result<> result = co_await leader.call(request, generation, kForever).as_result();
+    if (result) {
+      co_return Ok{};
+    }
+    co_await sleep_for(clock, kAnswerTimeout);
+  }
+}
+
 RegionService::RegionService(wire::Router& router, wire::ClientDispatcher& clients, Random& random, Replica& replica,
                              Participant& participant, LeaderClient& leader)
     : handlers_(clients, participant.get_generation()),
@@ -72,14 +84,7 @@ void RegionService::handle_client_closed(ClientId client) {
 }
 
 Future<> RegionService::release_export(uint64_t lease_id) {
-  const wire::ReleaseExportRequestT request{.lease_id = lease_id};
-  while (true) {
-    const Result<> result = co_await leader_.call(request, participant_.get_generation(), kForever).as_result();
-    if (result) {
-      co_return Ok{};
-    }
-    co_await sleep_for(clock_, kAnswerTimeout);
-  }
+  return release_export_lease(*this, clock_, leader_, participant_.get_generation(), lease_id);
 }
 
 // A node leaves the stop point of a deletion only with the new record, and is left out of it only after its lease. So

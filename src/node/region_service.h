@@ -10,6 +10,10 @@
 
 namespace floe {
 
+/// Repeats the request until a leader has applied it, or `scope`, which ends with `generation`, is destroyed.
+Future<> release_export_lease(const AsyncScope& scope, Clock& clock, LeaderClient& leader, Generation generation,
+                              uint64_t lease_id);
+
 /// Serves the client requests of one generation that attach to the space and open, import, delete and export regions.
 class RegionService : public AsyncScope {
  public:
@@ -36,7 +40,6 @@ class RegionService : public AsyncScope {
   /// Makes the image of `leasing` the export of `client`.
   Future<wire::OpenExportReplyT> load_export(ClientId client, wire::LeaseExportRequestT request,
                                              Future<wire::LeaseExportReplyT> leasing);
-  /// Repeats the request until a leader has applied it, or the generation has ended.
   Future<> release_export(uint64_t lease_id);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export(ClientId client, wire::ReadExportRequestT request);
   Future<wire::WithPayload<wire::AcknowledgementT>> read_export_block(ClientId client,

@@ -41,7 +41,7 @@ bool has_only_isolated_threads(pid_t id, int thread_count) {
     const Result<std::string> line = read_text_file(entry->path() / "comm");
     const std::string name = line ? line->substr(0, line->find('\n')) : "";
     if (entry->path().filename() != std::to_string(id) && name != kPageTableThreadName && name != kFileSyncThreadName &&
-        name != kFileObserverThreadName) {
+        name != kFileObserverThreadName && name != kBackupThreadName) {
       return false;
     }
     --thread_count;

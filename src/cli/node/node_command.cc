@@ -27,6 +27,7 @@
 #include "cli/node/rate_reloader.h"
 #include "linux/disk/creation_token_file.h"
 #include "linux/disk/direct_disk.h"
+#include "linux/disk/posix_shared_files.h"
 #include "linux/etcd/etcd_metadata_store.h"
 #include "linux/mapping/client_server.h"
 #include "linux/mapping/memory_limit.h"
@@ -171,8 +172,9 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   launcher.get_binder().set_binding_condition([&configuration] { return has_own_cores(configuration); });
   SystemPowerSupply power(loop, configuration.power_supply_directory, configuration.uses_logind);
   JsonMemberFile member_file(loop, configuration_path, options.cluster_id);
-  const Environment environment{loop,      random,   compute,  **network,   **disk, *creation_token,
-                                **mapping, metadata, launcher, member_file, &power, &task_files};
+  PosixSharedFiles shared_files(loop);
+  const Environment environment{loop,     random,   compute,     **network, **disk,      *creation_token, **mapping,
+                                metadata, launcher, member_file, &power,    &task_files, &shared_files};
 
   Node node(environment, options);
   const auto server = ClientServer::open(

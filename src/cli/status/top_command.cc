@@ -24,10 +24,9 @@ size_t get_line_count() {
 
 std::string format_freeze_progress(uint64_t dirty_bytes, uint64_t initial_bytes) {
   constexpr size_t kBarWidth = 40;
-  const size_t filled_width =
-      initial_bytes == 0 ? kBarWidth : kBarWidth * (initial_bytes - dirty_bytes) / initial_bytes;
-  return fmt::format("freeze [{:.<{}}] {} of {} left to flush\n", std::string(filled_width, '#'), kBarWidth,
-                     format_size(dirty_bytes), format_size(initial_bytes));
+  return fmt::format("freeze {} {} of {} left to flush\n",
+                     format_bar(initial_bytes - dirty_bytes, initial_bytes, kBarWidth), format_size(dirty_bytes),
+                     format_size(initial_bytes));
 }
 
 /// `initial_dirty_bytes` carries the size of a running freeze from one frame to the next.

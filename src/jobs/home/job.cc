@@ -374,6 +374,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
     case wire::TaskEventKind::kFileContinuable:
     case wire::TaskEventKind::kFileDamaged:
     case wire::TaskEventKind::kFileUnlogged:
+    case wire::TaskEventKind::kFileLogged:
     case wire::TaskEventKind::kCodeLoaded:
     case wire::TaskEventKind::kFileUnflushed:
       handle_file_event(event);

@@ -334,6 +334,8 @@ class Job : public AsyncScope {
   void expire_undo_logs();
   /// It has no timeout, since a rollback that took effect after the launch would remove new records.
   Future<> roll_back_files(std::vector<NodeId> hosts);
+  /// Returns the paths that are not restored.
+  Future<std::vector<std::string>> apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request);
   /// For a job that is done: undoes the rollback to an earlier cut. Never fails.
   Future<> roll_back_final_files();
 

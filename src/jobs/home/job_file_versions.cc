@@ -24,12 +24,15 @@ constexpr Duration kListingTimeout = 3s;
 constexpr Duration kProgramCheckTimeout = 10s;
 /// How long a restore waits for the files of a job that is done.
 constexpr Duration kFinalRollbackTimeout = 30s;
+/// A rollback logs its changes under this version among the logs of a backup's source, whose versions are unknown.
+constexpr FileVersion kSourceRollbackVersion = UINT64_MAX - 1;
 
 std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& record) {
   const UndoLogLocation location =
-      make_undo_log_location(record.id, record.request->working_directory, record.request->environment);
-  return std::make_unique<wire::JobDirectoriesT>(wire::JobDirectoriesT{
-      .job_id = record.id, .working_directory = location.working_directory, .home_directory = location.home_directory});
+      make_undo_log_location(get_undo_log_id(record), record.request->working_directory, record.request->environment);
+  return std::make_unique<wire::JobDirectoriesT>(wire::JobDirectoriesT{.job_id = location.job_id,
+                                                                       .working_directory = location.working_directory,
+                                                                       .home_directory = location.home_directory});
 }
 
 }  // namespace
@@ -52,6 +55,9 @@ void Job::handle_file_event(const wire::TaskEventT& event) {
       break;
     case wire::TaskEventKind::kFileUnlogged:
       record_.has_unlogged_files = true;
+      break;
+    case wire::TaskEventKind::kFileLogged:
+      record_.has_logged_files = true;
       break;
     case wire::TaskEventKind::kCodeLoaded:
       add_loaded_file(record_, event.text);
@@ -184,10 +190,33 @@ void Job::expire_undo_logs() {
 Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
   wire::RollBackFilesRequestT request;
   request.directories = make_directories(record_);
-  request.target_version = record_.is_file_version_stale ? get_step_file_version(record_) : record_.file_version;
+  request.target_version = get_rollback_file_version(record_);
   request.own_version = get_file_version();
   request.is_listing_only = record_.is_file_version_stale;
   request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);
+  std::vector<std::string> paths = co_await apply_undo_logs(hosts, request);
+  add_named_files(record_.damaged_files, paths);
+  const FileVersion own_version = request.own_version;
+  if (record_.source_undo_log_id != 0) {
+    request.directories->job_id = record_.source_undo_log_id;
+    request.target_version = record_.source_file_version;
+    request.own_version = kSourceRollbackVersion;
+    request.must_log_changes = false;
+    request.source_undo_directory = record_.source_undo_directory;
+    request.source_write_version = record_.source_write_version;
+    paths = co_await apply_undo_logs(hosts, request);
+    record_.lacks_source_logs |= std::erase(paths, record_.request->working_directory + "/") > 0;
+    add_named_files(record_.damaged_files, paths);
+    record_.source_undo_log_id = 0;
+  }
+  if (std::exchange(record_.is_file_version_stale, false)) {
+    record_.file_version = own_version;
+  }
+  record_.must_roll_back_files = false;
+  co_return Ok{};
+}
+
+Future<std::vector<std::string>> Job::apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request) {
   const auto call_host = [&](NodeId host) {
     return call_until_served<wire::RollBackFilesReplyT>(*this, messenger_, clock_, host, request);
   };
@@ -197,14 +226,11 @@ Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
   std::transform(hosts.begin() + 1, hosts.end(), std::back_inserter(calls), call_host);
   std::vector<wire::RollBackFilesReplyT> replies = co_await wait_for_all(std::move(calls));
   replies.push_back(first_reply);
+  std::vector<std::string> paths;
   for (const wire::RollBackFilesReplyT& reply : replies) {
-    add_named_files(record_.damaged_files, reply.unrestored_paths);
+    add_named_files(paths, reply.unrestored_paths);
   }
-  if (std::exchange(record_.is_file_version_stale, false)) {
-    record_.file_version = request.own_version;
-  }
-  record_.must_roll_back_files = false;
-  co_return Ok{};
+  co_return std::move(paths);
 }
 
 // A job that can resume has its files rolled back only at its launch, since their file system may be mounted later.

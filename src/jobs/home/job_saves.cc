@@ -127,6 +127,7 @@ void Job::capture_saves(wire::JobRecordT& record) const {
     saves.rank_step_index = saves.saved_step_index;
   }
   record.repeats_step = saves.is_behind;
+  saves.last_file_version = get_file_version();
   saves.reported_outcome = saves.stop_outcome = SaveOutcome::kNone;
 }
 

@@ -51,6 +51,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.files.follows_trial = has_checked_start_;
   command.files.trial_paths = trial_files_.created_paths;
   command.files.allows_setuid = request.allows_setuid;
+  command.files.undo_log_id = request.undo_log_id;
   working_directory_ = request.working_directory;
   is_restartable_ = request.is_restartable;
   flush_report_ = {};

@@ -112,7 +112,8 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
         }
         return make_rollback_reply(
             launcher_.roll_back_files({get_location(*request.directories), request.target_version, request.own_version,
-                                       request.is_listing_only, request.must_log_changes, request.omits_shared_files}));
+                                       request.is_listing_only, request.must_log_changes, request.omits_shared_files,
+                                       request.source_write_version, request.source_undo_directory}));
       });
   messenger_.serve<wire::ExpireUndoLogsRequestT>([this](NodeId /*home*/, const auto& request) {
     return launcher_.expire_undo_logs(get_location(*request.directories), request.first_version);

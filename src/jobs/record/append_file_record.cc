@@ -123,7 +123,7 @@ void add_named_files(std::vector<std::string>& named_paths, const std::vector<st
 std::vector<std::string> list_inexact_files(const wire::JobRecordT& record) {
   std::vector<std::string> paths = record.untruncated_files;
   add_named_files(paths, record.damaged_files);
-  if (record.is_restored && record.has_unlogged_files) {
+  if ((record.is_restored && record.has_unlogged_files) || (record.lacks_source_logs && record.has_logged_files)) {
     add_named_files(paths, {record.request->working_directory + "/"});
   }
   return paths;

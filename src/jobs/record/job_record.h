@@ -32,6 +32,10 @@ Result<> validate_record(const wire::JobRecordT& record);
 wire::JobRecordT create_record(uint64_t id, uint64_t creation_index, wire::RunJobRequestT request);
 wire::JobSummaryT summarize_record(const wire::JobRecordT& record);
 void set_task_progress(wire::TaskRecord& task, wire::TaskProgress progress);
+inline uint64_t get_undo_log_id(const wire::JobRecordT& record) {
+  return record.request->undo_log_id != 0 ? record.request->undo_log_id : record.id;
+}
+
 bool is_task_done(const wire::TaskRecord& task);
 /// Whether a process of the task, which is not done, has called floe_run_task.
 bool has_task_started(const wire::JobRecordT& record, uint32_t task_index);

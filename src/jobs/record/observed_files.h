@@ -22,6 +22,10 @@ inline bool may_have_undo_logs(const wire::JobRecordT& record) { return record.h
 void add_yielded_steps(wire::JobRecordT& record);
 /// Returns a version that precedes every change of the current step, which a later cut may make the tasks repeat.
 FileVersion get_step_file_version(const wire::JobRecordT& record);
+/// Returns the version from which a restore of `record` undoes the changes, or lists them if the cut is inside a step.
+inline FileVersion get_rollback_file_version(const wire::JobRecordT& record) {
+  return record.is_file_version_stale ? get_step_file_version(record) : record.file_version;
+}
 
 /// Adds the `mounts` of one host to those of the job.
 void add_host_mounts(wire::JobRecordT& record, const std::vector<std::unique_ptr<wire::JobMountT>>& mounts);

@@ -67,7 +67,7 @@ Future<> check_saves_fit(AsyncScope& /*scope*/, const LeaderContext& context, co
                          format_size(kSpaceSize));
   }
   co_await with_timeout(context.clock, regions.delete_regions_of_ended_jobs(), kAnswerTimeout).as_result();
-  const Result<> room = co_await regions.check_room(request.region_size).as_result();
+  const Result<> room = co_await regions.check_room(request.region_size, "of the saves").as_result();
   if (!room) {
     co_return make_error(room.error().code, "it does not fit the disks, which keep two saves: {}",
                          room.error().message);

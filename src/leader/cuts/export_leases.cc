@@ -16,6 +16,29 @@ void orphan_export_leases(ClusterRecord& record, NodeId node) {
   }
 }
 
+Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& /*scope*/, const LeaderContext& context, NodeId node,
+                                       wire::LeaseCutRequestT request) {
+  const auto reply = std::make_shared<wire::LeaseCutReplyT>();
+  RecordWriter::Mutation add_leases = [node, request, reply](ClusterRecord& record) -> Result<> {
+    if (!contains_node(list_participants(record), node)) {
+      return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", node);
+    }
+    const auto parts = request.groups.empty() ? select_cut_parts(record, request.cut)
+                                              : select_parts_to_restore(record, request.cut, request.groups);
+    FLOE_RETURN_IF_ERROR(parts);
+    for (const wire::StoredCutT& part : *parts) {
+      wire::ExportLeaseT& lease = *record.exports.emplace_back(std::make_unique<wire::ExportLeaseT>());
+      lease.id = request.lease_id;
+      lease.node = node;
+      lease.root = std::make_unique<wire::BlobT>(*part.root);
+      reply->parts.push_back(std::make_unique<wire::StoredCutT>(part));
+    }
+    return Ok{};
+  };
+  co_await context.writer.update(std::move(add_leases));
+  co_return std::move(*reply);
+}
+
 // A resent LeaseExportRequest can leave several images with one id.
 Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wire::ResumeExportRequestT& request) {
   return context.writer.update([node, request](ClusterRecord& record) -> Result<> {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "leader/disks/reclaimer.h"
+#include "wire/backup.fbs.h"
 #include "wire/export_lease.fbs.h"
 
 namespace floe {
@@ -10,6 +11,9 @@ namespace floe {
 inline constexpr NodeId kOrphanedLeaseNode{to_index(NodeId::kNone) - 1};
 
 void orphan_export_leases(ClusterRecord& record, NodeId node);
+
+Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& scope, const LeaderContext& context, NodeId node,
+                                       wire::LeaseCutRequestT request);
 
 /// Moves the lease to `node`. Fails with kRolledBack if it has ended.
 Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wire::ResumeExportRequestT& request);

@@ -110,7 +110,7 @@ bool Reclaimer::may_have_much_garbage() const {
 }
 
 bool Reclaimer::is_sweep_due() const {
-  if (!are_all_nodes_present()) {
+  if (!are_all_nodes_present() || is_suspended()) {
     return false;
   }
   if (const std::optional<Epoch> epoch = stops_.find_freeze_epoch()) {
@@ -161,6 +161,15 @@ Future<> Reclaimer::sweep() {
   co_await mark_and_sweep();
   is_requested_ |= measure_pressure() != SpacePressure::kNone;  // Only `reclaim_space` expires and compacts.
   co_return Ok{};
+}
+
+Future<std::shared_ptr<void>> Reclaimer::suspend_sweeps() {
+  const AsyncMutex::Lock lock = co_await sweep_mutex_.lock();
+  if (may_have_much_garbage() && are_all_nodes_present()) {
+    co_await mark_and_sweep().as_result();
+  }
+  is_requested_ = true;
+  co_return suspension_token_;
 }
 
 Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire::BlobT>& roots) {
@@ -218,6 +227,9 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
 }
 
 Future<UsageReports> Reclaimer::mark_and_sweep() {
+  if (is_suspended()) {
+    co_return make_error(ErrorCode::kConflict, "a backup is being restored");
+  }
   AsyncMutex::Lock placement_lock = co_await placement_mutex_.lock();
   std::vector<NodeId> nodes;
   std::vector<wire::BlobT> roots;

@@ -22,6 +22,8 @@ class Reclaimer : public AsyncScope {
   Future<> free_optional_space();
   /// Fails with kConflict if it is preempted before the roots are listed.
   Future<> sweep();
+  /// Frees the garbage. Then no sweep runs while the result exists, so a stripe needs no root.
+  Future<std::shared_ptr<void>> suspend_sweeps();
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
   bool may_have_much_garbage() const;
   /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
@@ -36,6 +38,7 @@ class Reclaimer : public AsyncScope {
   /// Whether the disks have less room than is reserved for a flush, as after another program has filled them.
   bool lacks_reserved_space() const;
   bool are_all_nodes_present() const;
+  bool is_suspended() const { return suspension_token_.use_count() > 1; }
   bool is_sweep_due() const;
   bool are_writers_blocked() const;
   bool may_expire_restart_cut() const;
@@ -58,6 +61,7 @@ class Reclaimer : public AsyncScope {
   /// Held by a sweep and by the compaction that follows it.
   AsyncMutex sweep_mutex_;
   AsyncMutex placement_mutex_;
+  const std::shared_ptr<void> suspension_token_ = std::make_shared<bool>();
   bool is_requested_ = false;
   /// The epoch of the last sweep that has listed its roots, or 0.
   Epoch sweep_epoch_ = 0;

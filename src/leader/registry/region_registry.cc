@@ -250,8 +250,8 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
   co_return Ok{};
 }
 
-Future<> RegionRegistry::check_room(uint64_t size) {
-  const wire::OpenRegionRequestT request{.name = "of the saves", .size = size};
+Future<> RegionRegistry::check_room(uint64_t size, std::string name) {
+  const wire::OpenRegionRequestT request{.name = std::move(name), .size = size};
   co_await wait_for_disk_sizes(request);
   ClusterRecord record = context_.get_record();
   co_return add_region(record, request, measure_disk_space(context_));

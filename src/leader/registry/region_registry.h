@@ -15,8 +15,8 @@ class RegionRegistry : public AsyncScope {
   Future<> complete_import(wire::CompleteImportRequestT request);
   /// Deletes at a stop point, so that no message about the region's pages is in flight.
   Future<> delete_region(wire::DeleteRegionRequestT request);
-  /// Fails, with the figures, if the disks have no room for another region of `size` bytes.
-  Future<> check_room(uint64_t size);
+  /// Fails, with the figures, if the disks have no room for another region of `size` bytes and that `name`.
+  Future<> check_room(uint64_t size, std::string name);
   /// Deletes those that have `is_owned_by_job`.
   Future<> delete_regions_of_ended_jobs();
   /// Does that after each change of the record.

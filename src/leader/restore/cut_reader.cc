@@ -31,8 +31,6 @@ uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCu
   return std::max<uint32_t>(cut.nonlocal_disk_count, std::ranges::count_if(context.get_record().homes, is_volatile));
 }
 
-namespace {
-
 Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
                                        wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes,
                                        std::vector<NodeId> former_holders) {
@@ -100,6 +98,8 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
   }
   co_return std::move(verdict);
 }
+
+namespace {
 
 /// Returns null if the record lacks the root, whose stripes may then be gone and would fail every sweep.
 std::shared_ptr<const wire::BlobT> retain_root(const LeaderContext& context, const wire::StoredCutT& cut) {

@@ -35,6 +35,11 @@ enum class VerifyDepth : uint8_t {
   kChecksums,  ///< Reads every fragment.
 };
 
+/// Like `verify_cut`, for a cut that the record need not have, and whose stripes the caller retains.
+Future<wire::VerifyReplyT> verify_root(AsyncScope& scope, const LeaderContext& context, Store& store,
+                                       wire::StoredCutT cut, VerifyDepth depth, std::vector<NodeId> absent_nodes = {},
+                                       std::vector<NodeId> former_holders = {});
+
 /// Checks `cut` on all reachable nodes, as if `absent_nodes`, which is sorted, and their disks were gone. It also
 /// reads the disks of the dropped `former_holders`.
 /// `scope` must not outlive `context` or `store`.

@@ -11,6 +11,7 @@
 #include "leader/capacity/link_probe_scheduler.h"
 #include "leader/power/power_supervisor.h"
 #include "leader/registry/unrecorded_jobs.h"
+#include "leader/restore/backup_load.h"
 #include "leader/restore/group_rollback.h"
 #include "leader/restore/restore_check.h"
 #include "power/power_summary.h"
@@ -55,8 +56,12 @@ wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record) {
 }
 
 Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
-                 wire::RestoreRequestT request)
-    : context_(context), leases_(leases), get_store_(std::move(get_store)), request_(std::move(request)) {}
+                 wire::RestoreRequestT request, std::shared_ptr<const LoadedCut> loaded_cut)
+    : context_(context),
+      leases_(leases),
+      get_store_(std::move(get_store)),
+      request_(std::move(request)),
+      loaded_cut_(std::move(loaded_cut)) {}
 
 // A step may wait forever for a node that a later restore has dropped, so the reply is not the coroutine's own.
 Future<wire::RestoreReplyT> Restore::run(Duration known_silence, bool is_power_on, Precondition precondition) {
@@ -207,59 +212,63 @@ Future<> Restore::check_cut() {
 
 Future<> Restore::begin_generation() {
   progress_ = "starting a generation";
-  return context_.writer.update([reports = reports_, request = request_](ClusterRecord& record) -> Result<> {
-    if (request.cut != kNoCut) {
-      FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
-    }
-    upgrade_disk_states(record);
-    const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
-      return reports.contains(member->id) && reports.at(member->id).process_id == member->process_id;
-    });
-    for (const std::string& group : list_groups(record)) {
-      begin_group_restore(record, group, request, is_power_on);
-    }
-    for (const auto& member : record.members) {
-      if (member->state == wire::MemberState::kDetached) {
-        continue;
-      }
-      const auto report = reports.find(member->id);
-      member->state = wire::MemberState::kActive;
+  return context_.writer.update(
+      [reports = reports_, request = request_, cut = loaded_cut_](ClusterRecord& record) -> Result<> {
+        if (cut && !is_request_recorded(record, request.ticket.id())) {
+          FLOE_RETURN_IF_ERROR(add_loaded_cut(record, *cut));
+        }
+        if (request.cut != kNoCut) {
+          FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
+        }
+        upgrade_disk_states(record);
+        const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
+          return reports.contains(member->id) && reports.at(member->id).process_id == member->process_id;
+        });
+        for (const std::string& group : list_groups(record)) {
+          begin_group_restore(record, group, request, is_power_on);
+        }
+        for (const auto& member : record.members) {
+          if (member->state == wire::MemberState::kDetached) {
+            continue;
+          }
+          const auto report = reports.find(member->id);
+          member->state = wire::MemberState::kActive;
 
-      if (report == reports.end()) {
-        member->dropped_process_id = std::max(std::exchange(member->process_id, 0), member->dropped_process_id);
-      } else {
-        member->process_id = report->second.process_id;
-        member->dropped_process_id = 0;
-        member->is_battery = report->second.is_battery;
-        member->rack = report->second.rack;
-        member->address = report->second.is_reconfigured ? report->second.address : member->address;
-        record.epoch = std::max(record.epoch, report->second.highest_epoch);
-      }
-    }
-    ++record.generation;
-    record.epoch += kEpochGap;
-    record.mode = wire::Mode::kRestoring;
+          if (report == reports.end()) {
+            member->dropped_process_id = std::max(std::exchange(member->process_id, 0), member->dropped_process_id);
+          } else {
+            member->process_id = report->second.process_id;
+            member->dropped_process_id = 0;
+            member->is_battery = report->second.is_battery;
+            member->rack = report->second.rack;
+            member->address = report->second.is_reconfigured ? report->second.address : member->address;
+            record.epoch = std::max(record.epoch, report->second.highest_epoch);
+          }
+        }
+        ++record.generation;
+        record.epoch += kEpochGap;
+        record.mode = wire::Mode::kRestoring;
 
-    record_restore_request(record, request);
-    record.preparing_cut = kNoCut;
-    record.directory_epoch = 0;
-    record.is_alarmed = record.is_reassigning = false;
-    record.exiting_process_id = 0;
-    record.departing_nodes.clear();
-    record.dropping_nodes.clear();
-    record.regions.clear();
-    record.exports.clear();
+        record_restore_request(record, request);
+        record.preparing_cut = kNoCut;
+        record.directory_epoch = 0;
+        record.is_alarmed = record.is_reassigning = false;
+        record.exiting_process_id = 0;
+        record.departing_nodes.clear();
+        record.dropping_nodes.clear();
+        record.regions.clear();
+        record.exports.clear();
 
-    record.homes = list_infrastructure_nodes(record);
-    reset_job_locations(record, {}, record.homes, false);
-    if (record.cuts.empty()) {
-      wire::PlacementMapT empty_map;
-      empty_map.version = record.placement ? record.placement->version : 0;
-      const PlacementGoal goal = make_placement_goal(record, list_holders(record));
-      record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
-    }
-    return Ok{};
-  });
+        record.homes = list_infrastructure_nodes(record);
+        reset_job_locations(record, {}, record.homes, false);
+        if (record.cuts.empty()) {
+          wire::PlacementMapT empty_map;
+          empty_map.version = record.placement ? record.placement->version : 0;
+          const PlacementGoal goal = make_placement_goal(record, list_holders(record));
+          record.placement = std::make_unique<wire::PlacementMapT>(plan_placement(empty_map, goal));
+        }
+        return Ok{};
+      });
 }
 
 // A cluster of three nodes or fewer needs the seal of each, so the death of one must end the attempt.

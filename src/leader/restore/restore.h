@@ -8,6 +8,8 @@
 
 namespace floe {
 
+struct LoadedCut;
+
 /// Returns the request that continues the restore of `record`, whose mode is kRestoring.
 wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record);
 
@@ -24,9 +26,10 @@ class Restore : public AsyncScope {
     kReadableCut,  ///< The running generation, in which this node takes part, can read the cut; otherwise kDataLoss.
   };
 
-  /// `get_store` returns this node's store in the current generation.
+  /// `get_store` returns this node's store in the current generation. Unless `loaded_cut` is null, the commit that
+  /// begins the generation first makes it the last cut.
   Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
-          wire::RestoreRequestT request);
+          wire::RestoreRequestT request, std::shared_ptr<const LoadedCut> loaded_cut);
 
   /// Fails with kDataLoss, saying what is missing, if the cut cannot be read. Nodes that are silent for the node
   /// timeout are left out; `known_silence` is how long the caller has already waited for them.
@@ -65,6 +68,7 @@ class Restore : public AsyncScope {
   LeaseGranter& leases_;
   Function<Store&()> get_store_;
   wire::RestoreRequestT request_;
+  std::shared_ptr<const LoadedCut> loaded_cut_;
   /// A UPS server has not answered `wait_for_ups_servers`.
   bool may_outage_continue_ = false;
   std::map<NodeId, wire::NodeReportT> reports_;  ///< Of the nodes that take part.

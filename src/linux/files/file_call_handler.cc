@@ -313,7 +313,8 @@ void FileCallHandler::start_log_writeback() {
 UndoLogWriter& FileCallHandler::get_log() {
   if (const FileVersion version = state_.version; !log_ || log_->get_version() != version) {
     const UndoLogLocation location =
-        make_undo_log_location(command_.job_id, command_.working_directory, command_.environment);
+        make_undo_log_location(command_.files.undo_log_id != 0 ? command_.files.undo_log_id : command_.job_id,
+                               command_.working_directory, command_.environment);
     log_.emplace(list_undo_directories(configured_directory_, location).front(), version, UndoLogWriter::Limits());
   }
   return *log_;
@@ -343,6 +344,7 @@ void FileCallHandler::log_changes(std::vector<FileChange> changes) {
     return;
   }
   report_condition(FileEventKind::kOpened);
+  report_condition(FileEventKind::kLogged);
   if (const Result<bool> result = get_log().record_changes(changes); !result && changes_contents) {
     if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
       spdlog::warn("a restore will not roll back {}: {}", changes.front().path, result.error().message);

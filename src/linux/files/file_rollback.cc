@@ -59,6 +59,14 @@ std::set<std::string> find_aliased_paths(const std::map<std::string, FileHistory
   return paths;
 }
 
+/// Logs expire in the order of their versions, so none from `version` on has if an earlier one or its own exists.
+bool are_logs_complete(const std::vector<fs::path>& directories, FileVersion version) {
+  return std::ranges::any_of(directories, [version](const fs::path& directory) {
+    const auto logs = list_undo_logs(directory);
+    return logs && !logs->empty() && logs->begin()->first <= version;
+  });
+}
+
 /// Decides which paths are restored, and then restores them in an order that loses no file if it is cut short.
 class RollbackPlan {
  public:
@@ -220,7 +228,9 @@ class RollbackPlan {
 }  // namespace
 
 Result<std::vector<std::string>> roll_back_files(const fs::path& configured_directory, const FileRollback& rollback) {
-  const std::vector<fs::path> directories = list_undo_directories(configured_directory, rollback.location);
+  const bool is_of_source = rollback.source_write_version != 0;
+  const std::vector<fs::path> directories = list_undo_directories(
+      is_of_source ? fs::path(rollback.source_undo_directory) : configured_directory, rollback.location);
   const Result<std::map<std::string, FileHistory>> histories = read_file_histories(directories, rollback);
   FLOE_RETURN_IF_ERROR(histories);
   Result<ReferencedFiles> referenced_files =
@@ -229,8 +239,13 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
   UndoLogWriter log(
       directories.front(), rollback.own_version,
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
-  return RollbackPlan(*histories, *referenced_files, log, rollback.must_log_changes)
-      .restore_paths(rollback.is_listing_only);
+  Result<std::vector<std::string>> paths = RollbackPlan(*histories, *referenced_files, log, rollback.must_log_changes)
+                                               .restore_paths(rollback.is_listing_only);
+  if (paths && is_of_source && !rollback.omits_shared_files &&
+      !are_logs_complete(directories, rollback.source_write_version)) {
+    paths->push_back(rollback.location.working_directory + "/");
+  }
+  return paths;
 }
 
 void expire_undo_logs(const fs::path& configured_directory, const UndoLogLocation& location,

@@ -1,7 +1,9 @@
 // Changes one file of a saved disk, powers the node on, reads its region and saves a cut. Or changes a
-// compressed stripe or a bit-packed unit, and decodes it.
+// compressed stripe or a bit-packed unit, and decodes it. Or changes a file of a backup, and restores that.
 #include <cmath>
+#include <numeric>
 
+#include "backup/backup_format.h"
 #include "base/hash.h"
 #include "control/cut_format.h"
 #include "store/compressed_stripe.h"
@@ -10,6 +12,7 @@
 #include "store/segment_file.h"
 #include "store/word_packer.h"
 #include "tests/fuzz/fuzz_support.h"
+#include "wire/backup.fbs.h"
 #include "wire/job_protocol.fbs.h"
 
 namespace floe::fuzz {
@@ -29,6 +32,11 @@ enum class Sample : uint8_t {
   kSegmentFile,
   kCompressedStripe,
   kPackedUnit,
+  kBackupCatalog,
+  kBackupPages,
+  kBackupBlocks,
+  kBackupJobs,
+  kBackupFile,
   kCount
 };
 
@@ -143,6 +151,68 @@ void unpack_mutated_unit(InputReader& input) {
   static_cast<void>(store::unpack_words(mutate_bytes(packed.span().first(size), input).span(), pages.span()));
 }
 
+/// Returns the data file `file` with edits and a valid checksum.
+backup::EncodedFile mutate_data_file(const Buffer& file, const wire::BackupDataT& metadata, Sample sample,
+                                     InputReader& input) {
+  const size_t body_size = std::reduce(metadata.block_sizes.begin(), metadata.block_sizes.end());
+  Buffer body = file.slice(file.size() - body_size, body_size);
+  Bytes table = to_bytes(wire::serialize(metadata));
+  edit_record<wire::BackupDataT>(table, sample == Sample::kBackupPages, input, [&](auto& data) {
+    if (sample == Sample::kBackupBlocks) {
+      body = mutate_bytes(body.span(), input);
+      data.block_sizes = {static_cast<uint32_t>(body.size())};
+      return;
+    }
+    edit_record<wire::JobSnapshotT>(data.jobs, input.read_choice(4) == 1, input, [&](auto& snapshot) {
+      edit_record<wire::JobRecordT>(snapshot.jobs.at(0)->record, true, input, [](auto& /*job*/) {});
+    });
+  });
+  return backup::encode_file(Buffer::copy_from(std::as_bytes(std::span(table))), {body});
+}
+
+sim::SimulatedFileServer make_mutated_backup(const std::string& directory, Sample sample, InputReader& input) {
+  Fixture source(1);
+  const wire::BackupRequestT request{.backup_id = 1, .directory = directory};
+  FLOE_CHECK(source.cluster.run(source.cluster.call<wire::BackupReplyT>(kNode, request)));
+  sim::SimulatedFileServer server = source.cluster.get_file_server();
+  Buffer& catalog_file = server.files.at(backup::join_path(directory, backup::kCatalogName));
+  wire::BackupCatalogT catalog = *backup::decode_catalog("", catalog_file);
+  wire::BackupFileT& entry = **std::ranges::find(catalog.parts.at(0)->files, sample == Sample::kBackupJobs,
+                                                 [](const auto& file) { return file->page_count == 0; });
+  Buffer& data_file = server.files.at(backup::join_path(directory, entry.name));
+  if (sample == Sample::kBackupFile) {
+    Buffer& file = input.read_choice(2) == 0 ? catalog_file : data_file;
+    file = mutate_bytes(file.span(), input);
+    return server;
+  }
+  if (sample != Sample::kBackupCatalog) {
+    const wire::BackupDataT metadata = backup::decode_data_file("", data_file, catalog.backup_id, entry)->metadata;
+    const backup::EncodedFile file = mutate_data_file(data_file, metadata, sample, input);
+    data_file = store::concatenate_buffers(file.parts);
+    entry.size = file.size;
+    entry.checksum = file.checksum;
+  }
+  Bytes table = to_bytes(wire::serialize(catalog));
+  edit_record<wire::BackupCatalogT>(table, sample == Sample::kBackupCatalog, input, [](auto& /*catalog*/) {});
+  catalog_file =
+      store::concatenate_buffers(backup::encode_file(Buffer::copy_from(std::as_bytes(std::span(table)))).parts);
+  return server;
+}
+
+/// A backup must be refused, or else leave a cluster that runs.
+void restore_mutated_backup(Sample sample, InputReader& input) {
+  const wire::RestoreBackupRequestT request{.directory = "/backup"};
+  sim::SimulatedFileServer server = make_mutated_backup(request.directory, sample, input);
+  sim::SimulatedCluster cluster({.node_count = 1});
+  cluster.get_file_server() = std::move(server);
+  cluster.start_all();
+  FLOE_CHECK(cluster.wait_until_running());
+  static_cast<void>(cluster.run(cluster.call<wire::RestoreReplyT>(kNode, request), 10s));
+  const Result<wire::StatusReplyT> status = cluster.wait_until_running(3s);
+  FLOE_CHECK(status, "{}", status.error().message);
+  static_cast<void>(cluster.run(cluster.call<wire::CutReplyT>(kNode, wire::CutRequestT{}), 1s));
+}
+
 }  // namespace
 
 size_t get_sample_count() { return static_cast<size_t>(Sample::kCount); }
@@ -154,6 +224,9 @@ void run_input(InputReader& input) {
   }
   if (sample == Sample::kPackedUnit) {
     return unpack_mutated_unit(input);
+  }
+  if (sample >= Sample::kBackupCatalog) {
+    return restore_mutated_backup(sample, input);
   }
   Fixture fixture(1);
   sim::SimulatedCluster& cluster = fixture.cluster;

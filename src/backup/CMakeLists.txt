@@ -1,0 +1,1 @@
+floe_add_library(floe_backup floe_control)

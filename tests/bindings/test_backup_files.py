@@ -1,0 +1,64 @@
+"""What the restore of a backup does with a job's files and layouts."""
+
+import pytest
+
+APPEND_RECORD = "with open('log', 'a') as log: print(task.step_index, file=log)"
+
+
+def advance_job(cluster):
+    cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
+
+
+def move_to_new_cluster(source, make_cluster, directory):
+    source.cut_power()
+    target = make_cluster()
+    target.create(2, checkpoint_interval="off")
+    target.run("restore", "--from", directory, "--paused")
+    assert target.get_job("job")["state"] == "paused"
+    return target
+
+
+def finish_job(cluster, jobs):
+    advance_job(cluster)
+    jobs.create_files("job.done")
+    report = cluster.run_json("wait", "job")
+    return report, [int(word) for word in (jobs.directory / "log").read_text().split()]
+
+
+@pytest.mark.parametrize("options", [[], ["--append-file=log"]])
+def test_file_has_each_record_once_after_two_moves_and_a_rollback(cluster, make_cluster, jobs, tmp_path, options):
+    cluster.create(3, checkpoint_interval="off")
+    cluster.run("checkpoint")
+    cluster.run("restore")  # The source has a later generation than the targets.
+    setup = "array = client.open_array('array', (3, 5), 'int32', 'F')"
+    step = f"assert array[2, 4] == task.step_index; array[2, 4] += 1; print(task.step_index)\n{APPEND_RECORD}"
+    jobs.start_job("job", "--tasks=1", "--on=2", *options, setup=setup, step=step)
+    regions = cluster.get_status()["regions"]
+    for name in ("first", "second"):
+        cluster.run("checkpoint")
+        cluster.run("backup", tmp_path / name)
+        advance_job(cluster)
+        cluster = move_to_new_cluster(cluster, make_cluster, tmp_path / name)
+        assert cluster.get_status()["regions"] == regions
+        cluster.run("resume", "job")
+        advance_job(cluster)
+    cluster.run("restore")
+    report, records = finish_job(cluster, jobs)
+    assert records == list(range(report["step_index"] + 1)) and report["untruncated_files"] == []
+    assert cluster.run("logs", "job").stdout.split() == list(map(str, records))
+
+
+@pytest.mark.parametrize("has_written", [True, False])
+def test_directory_is_named_if_the_undo_logs_have_expired(cluster, make_cluster, jobs, tmp_path, has_written):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=f"if {has_written} or exists('go'):\n    {APPEND_RECORD}")
+    cluster.run("checkpoint")
+    cluster.run("backup", tmp_path / "backup")
+    jobs.create_files("go")
+    for _ in range(5):
+        advance_job(cluster)
+        cluster.run("checkpoint")
+    target = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
+    target.run("resume", "job")
+    report, records = finish_job(target, jobs)
+    assert len(records) > len(set(records)) and report["untruncated_files"] == [f"{tmp_path}/"]
