@@ -22,11 +22,9 @@ namespace {
 /// Probes that fewer than about 1% of the seeds reach, so that a change of the schedules could miss them. Each has a
 /// scripted test that requires it by name.
 constexpr auto kScriptedProbes = std::to_array<std::string_view>({
-    "coherence.chunk_filled",
     "coherence.compaction",
     "coherence.copies_released",
     "coherence.dense_chunk_mapped",
-    "coherence.filled_pages_reclaimed",
     "coherence.frames_prepared",
     "coherence.gradual_deletion",
     "coherence.invalidation_of_dropped_reader",

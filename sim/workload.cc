@@ -81,8 +81,10 @@ Future<> Workload::sweep_pages() {
   const auto stride = draw_one_of<int64_t>(random_, {1, 1, -1, 3});
   uint64_t remaining_count = 1 + draw_below(random_, draw_chance(random_, 0.05) ? region.count : 200);
   const double store_probability = draw_one_of(random_, {0.0, 0.5, 1.0});
-  for (PageIndex page = region.first + draw_below(random_, region.count); region.contains(page) && remaining_count > 0;
-       page += stride, --remaining_count) {
+  const bool is_scattered = stride > 1 && region.count > kChunkPageCount && draw_chance(random_, 0.5);
+  const auto draw_page = [this, region] { return region.first + draw_below(random_, region.count); };
+  for (PageIndex page = draw_page(); region.contains(page) && remaining_count > 0;
+       page = is_scattered ? draw_page() : page + stride, --remaining_count) {
     const uint64_t offset = draw_offset(page);
     if (may_write() && draw_chance(random_, store_probability)) {
       co_await machine_.mapping.store(thread_, offset, oracle_.make_unique_value());

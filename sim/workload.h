@@ -10,7 +10,7 @@ namespace floe::sim {
 
 enum class WorkloadKind : uint8_t {
   kContention,   ///< Loads, stores and fetch-adds on the hot pages.
-  kSweep,        ///< Loads or stores on consecutive pages.
+  kSweep,        ///< Loads or stores on consecutive, strided or random pages.
   kTwoPages,     ///< Copies between hot pages, each of which needs two pages at once.
   kTransfer,     ///< ReadMemoryRequests and WriteMemoryRequests, some with a short timeout, and discards.
   kRegionChurn,  ///< Creates, fills and deletes a region of its own.

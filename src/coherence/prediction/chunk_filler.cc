@@ -13,6 +13,10 @@ constexpr uint64_t kFillPageCount = 12;
 constexpr uint64_t kClaimPageCount = 6;
 constexpr uint64_t kPreparationPageCount = 9;
 
+/// After so many returns at a high rate, the event loop is the writers' limit, and a third of those pages suffice.
+constexpr uint64_t kLongBurstReturnCount = 1024;
+constexpr uint64_t kLongBurstPageWeight = 3;
+
 /// At a lower rate the faults take a small share of the writers' time.
 constexpr Duration kMaxMeanReturnInterval = 400us;
 constexpr uint64_t kSampledReturnCount = 64;
@@ -25,13 +29,16 @@ constexpr int kReclamationDelayFactor = 3;
 }  // namespace
 
 void ChunkFiller::record_return(ClientId client, PageIndex page, WriteExtender::Mapper map) {
-  if (++return_count_ % kSampledReturnCount == 0) {
+  const uint64_t sampled_count = std::min(kSampledReturnCount, pages_.mapping.get_slice_page_count());
+  if (++return_count_ % sampled_count == 0) {
     const TimePoint now = clock_.now();
-    is_rate_high_ = now - std::exchange(sample_start_time_, now) < kSampledReturnCount * kMaxMeanReturnInterval;
+    is_rate_high_ = now - std::exchange(sample_start_time_, now) < sampled_count * kMaxMeanReturnInterval;
+    return_count_ = is_rate_high_ ? return_count_ : 0;
   }
   const PageIndex first = get_chunk(page) * kChunkPageCount;
   const PageRun chunk{first, std::min(get_chunk_end(page), access_.get_region(page).end()) - first};
-  const uint64_t written_count = pages_.table.get_writable_pages().count(chunk);
+  const uint64_t written_count = pages_.table.get_writable_pages().count(chunk) *
+                                 (return_count_ >= kLongBurstReturnCount ? kLongBurstPageWeight : 1);
   if (!is_rate_high_ || written_count < kClaimPageCount ||
       pages_.dirty.get_available() < pages_.dirty.get_limit() / 4) {
     return;
