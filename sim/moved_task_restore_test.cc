@@ -73,5 +73,12 @@ TEST_F(MovedTaskRestore, PagesFollowTheTaskInBulk) {
   EXPECT_LT(count_round_trips(1), 2 * count_round_trips(0));
 }
 
+// The requests of the lower task pass the end of its block, before the upper one has used that.
+TEST_F(MovedTaskRestore, TwoMovedTasksKeepTheirOwnBlocks) {
+  restore_without({kNode1, kNode4});
+  EXPECT_LT(count_round_trips(1), 2 * count_round_trips(0));
+  EXPECT_GT(get_probe_count("coherence.used_pages_kept"), 0);
+}
+
 }  // namespace
 }  // namespace floe::sim

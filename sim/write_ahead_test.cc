@@ -32,6 +32,18 @@ class WriteAhead : public ScriptedCluster {
     std::shuffle(offsets.begin(), offsets.end(), std::mt19937_64(1));
     return offsets;
   }
+  /// Each row has 8 fields of 4 pages, which are written together, in an order that has no constant stride.
+  static std::vector<uint64_t> interleave_offsets(std::vector<uint64_t> offsets) {
+    std::ranges::for_each(offsets,
+                          [](uint64_t& offset) { offset = offset / 32 * 32 + offset * 3 % 8 * 4 + offset % 32 / 8; });
+    return offsets;
+  }
+  void discard_region() {
+    const Connection connection = wait_for(cluster->attach(kNode1));
+    cluster->get_memory_oracle().begin_discard(connection.generation, {first_page, kPageCount}, true);
+    const wire::DiscardMemoryRequestT request{.offset = first_page * kPageSize, .size = kPageCount * kPageSize};
+    wait_for(cluster->call(connection, request));
+  }
   uint64_t get_dirty_count() { return get_space(kNode1).get_dirty_budget().get_used(); }
 
   void expect_values(const std::vector<uint64_t>& offsets, uint64_t value) {
@@ -97,6 +109,42 @@ TEST_F(WriteAhead, FilledPagesThatStayZeroGiveTheirFramesAndCreditBack) {
   cycle_power();
   expect_values(offsets, 7);
   expect_values(unwritten_offsets, 0);
+}
+
+TEST_F(WriteAhead, DiscardedPagesReturnInChunksToAPassInShortRuns) {
+  constexpr uint64_t kWrittenCount = kPageCount * 3 / 4;
+  const std::vector<uint64_t> offsets = interleave_offsets(list_offsets(kWrittenCount));
+  count_faults(offsets, 7);
+  run_for(5s);
+  const uint64_t dirty_count = get_dirty_count();
+  discard_region();
+  expect_completed(start_cut());
+  EXPECT_LT(count_faults(offsets, 8), 4 * kWrittenCount / kChunkPageCount);
+  EXPECT_LE(get_dirty_count(), dirty_count);
+  cycle_power();
+  expect_values(offsets, 0);
+}
+
+TEST_F(WriteAhead, SparseWritesToDiscardedPagesDirtyNoOthers) {
+  count_faults(shuffle_offsets(list_offsets(kPageCount)), 7);  // A stream's links would widen each later fault.
+  discard_region();
+  const std::vector<uint64_t> offsets = list_offsets(kPageCount / 100, 100);
+  count_faults(offsets, 8);
+  EXPECT_EQ(get_probe_count("coherence.discarded_pages_restored"), 0);
+}
+
+TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPages) {
+  options.node.memory_limit = kPageCount * kPageSize * 5 / 4;
+  options.world.disk.bytes_per_second = 10'000'000;
+  start_cluster(kPageCount);
+  const std::vector<uint64_t> offsets = list_offsets(kPageCount);
+  count_faults(offsets, 7);
+  Future<wire::CutReplyT> cut = start_cut();
+  ASSERT_TRUE(wait_until([&] { return get_space(kNode1).get_writeback().has_capture(); }));
+  count_faults(offsets, 8);
+  expect_completed(std::move(cut));
+  run_for(2s);
+  EXPECT_EQ(get_space(kNode1).get_writeback().get_written_count(), kPageCount);
 }
 
 TEST_F(WriteAhead, OnePassWithAShortStrideFillsNoChunk) {

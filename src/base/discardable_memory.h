@@ -6,9 +6,18 @@
 namespace floe {
 
 /// Anonymous memory that the kernel may take back instead of swapping or killing a process. Thread-safe.
+///
+/// The memory of a destroyed object of kReusedSize is kept, discardable, for the next one. New memory costs a fault and
+/// a clearing, and on a virtual machine that returns free pages to its host up to 7 s a GB.
 class DiscardableMemory {
  public:
-  /// `size` is a multiple of the page size. The bytes are empty if the kernel refuses the mapping.
+  static constexpr size_t kReusedSize = size_t{32} << 20;
+
+  /// Memory is kept only while that and all objects of kReusedSize take at most `byte_count`, which is initially 0.
+  static void set_reuse_limit(size_t byte_count);
+  static size_t get_kept_size();
+
+  /// `size` is a multiple of the page size. The bytes are uninitialized, and empty if the kernel refuses the mapping.
   explicit DiscardableMemory(size_t size);
   DiscardableMemory(const DiscardableMemory&) = delete;
   DiscardableMemory& operator=(const DiscardableMemory&) = delete;

@@ -100,6 +100,10 @@ void DiscardService::advance_discard(const std::shared_ptr<ChunkDiscard>& discar
 void DiscardService::zero_pages(ChunkDiscard& discard, uint64_t page_count) {
   const PageRun run{discard.remaining_pages.first, page_count};
   discard.remaining_pages = {run.end(), discard.remaining_pages.count - page_count};
+  pages_.discarded_pages.clear(run);
+  for (const PageRun writable_run : pages_.table.get_writable_pages().find_runs(run)) {
+    pages_.discarded_pages.insert(writable_run);
+  }
   pages_.write_protect(run);
   writeback_.forget(run);
   std::optional<BlockIndex> evictable_block;

@@ -128,12 +128,19 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   if (thread.is_taking_ownership && !thread.request->is_first_write) {
     barrier_predictor_.record_transfer(fault.client, run);
   }
+  const auto map_extension = [&](PageRun extension) { map_unfaulted_run(fault, extension); };
+  const bool is_rewrite = thread.request->is_first_write && extender_.is_rewriting_discarded_pages(fault.page);
+  if (is_rewrite) {
+    extender_.restore_discarded_pages(fault.client, get_chunk(fault.page), map_extension);
+  }
   map_run(fault, run);
-  if (fault.access == Access::kWrite && thread.predictor.is_sequential()) {
-    mapped_run.count = extender_.extend_stream(fault.client, mapped_run.end(),
-                                               thread.predictor.get_stream_page_count() + mapped_run.count,
-                                               [&](PageRun extension) { map_unfaulted_run(fault, extension); }) -
-                       mapped_run.first;
+  if (is_rewrite) {
+    extender_.restore_next_discarded_pages(fault.client, get_chunk(fault.page), map_extension);
+  } else if (fault.access == Access::kWrite && thread.predictor.is_sequential()) {
+    mapped_run.count =
+        extender_.extend_stream(fault.client, mapped_run.end(),
+                                thread.predictor.get_stream_page_count() + mapped_run.count, map_extension) -
+        mapped_run.first;
   } else if (thread.request->is_first_write) {
     record_scattered_write(thread, fault, fault.page);
   }

@@ -6,7 +6,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
              Generation generation, uint64_t memory_limit, Function<Future<>()> refresh_record)
     : generation_(generation),
       pages_(router.get_clock(), mapping, memory_limit == 0 ? kSpacePageCount : count_pages(memory_limit)),
-      cache_(router.get_clock(), pages_, [this] { writeback_.reduce_to(pages_.frames.get_limit() / 2); }),
+      cache_(router.get_clock(), pages_, [this] { handle_frame_shortage(); }),
       writeback_(router.get_clock(), pages_, store, [this](PageIndex page) { cache_.record_clean(page); }),
       loader_(router.get_clock(), pages_, cache_, store),
       relocator_(pages_, store),
@@ -95,6 +95,13 @@ Future<> Space::discard_pages(Epoch epoch, std::vector<PageRun> ranges) {
   co_return co_await cache_.wait_for_deletions();
 }
 
+// Images free their frames as they are stored. More writeback would only delay that, and clean hot pages.
+void Space::handle_frame_shortage() {
+  if (cache_.is_short_without(writeback_.get_image_count())) {
+    writeback_.reduce_to(pages_.frames.get_limit() / 2);
+  }
+}
+
 void Space::delete_pages(PageRun range) {
   predictor_.discard_moves_in_flight();
   pages_.write_protect(range);
@@ -102,7 +109,9 @@ void Space::delete_pages(PageRun range) {
   writeback_.forget_deleted(range, erased.dirty_count);
   cache_.begin_deletion(erased);
   pages_.unused_pages.clear(range);
+  pages_.expected_pages.clear(range);
   pages_.unused_arrivals.clear(range);
+  pages_.discarded_pages.clear(range);
   directory_.erase(range);
   pages_.waiters.wake(range);
 }

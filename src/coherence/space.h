@@ -72,6 +72,7 @@ class Space : public AsyncScope {
   OwnershipMover& get_mover() { return mover_; }
 
  private:
+  void handle_frame_shortage();
   void delete_pages(PageRun range);
 
   Generation generation_;

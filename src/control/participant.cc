@@ -232,6 +232,8 @@ void Participant::handle_client_closed(ClientId client) {
 // During a restore or a rollback, the node does not own the pages that it is about to reload.
 void Participant::update_cache_capacity() {
   if (get_stop_level(directive_) < StopLevel::kAllStopped) {
+    const uint64_t frame_limit = space_.get_pages().frames.get_limit();
+    DiscardableMemory::set_reuse_limit((frame_limit - std::min(frame_limit, space_.get_resident_count())) * kPageSize);
     cache_.set_capacity(get_cache_capacity(space_, options_));
   }
 }

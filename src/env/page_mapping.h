@@ -95,6 +95,8 @@ class PageMapping {
   virtual bool are_frames_busy(PageRun run) = 0;
   /// Fills the frames that `run` has with zeros. No client can write them. Cheap for those that no client maps.
   virtual void zero_frames(PageRun run) = 0;
+  /// Starts off the event loop what `zero_frames` has deferred for `run`, which has frames.
+  virtual void prepare_frames(PageRun /*run*/) {}
   /// Unmaps `run` from every client and frees its frames.
   virtual void free_frames(PageRun run) = 0;
 

@@ -9,7 +9,7 @@
 namespace floe {
 namespace {
 
-constexpr uint64_t kMaxArenaSize = uint64_t{32} << 20;
+constexpr uint64_t kMaxArenaSize = DiscardableMemory::kReusedSize;
 constexpr uint64_t kMinArenaCount = 8;
 constexpr uint64_t kMaxBacklogSize = uint64_t{128} << 20;
 

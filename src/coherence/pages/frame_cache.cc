@@ -114,6 +114,10 @@ bool FrameCache::is_above(uint64_t sixteenths_of_limit) const {
   return pages_.frames.get_used() * 16 > pages_.frames.get_limit() * sixteenths_of_limit;
 }
 
+bool FrameCache::is_short_without(uint64_t frame_count) const {
+  return frame_count == 0 || (pages_.frames.get_used() - frame_count) * 16 > pages_.frames.get_limit() * kHighWatermark;
+}
+
 void FrameCache::schedule_eviction(Duration delay) {
   if (!eviction_timer_.is_pending() && is_above(kHighWatermark)) {
     eviction_timer_.start(delay, [this] { evict(); });

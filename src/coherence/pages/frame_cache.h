@@ -25,6 +25,8 @@ class FrameCache : public AsyncScope {
   /// Frees the remaining slices that overlap `range` at once. It must precede any new use of their pages.
   void finish_deletions(PageRun range);
 
+  /// Whether eviction would be due with `frame_count` fewer frames in use.
+  bool is_short_without(uint64_t frame_count) const;
   void record_use(PageIndex page) { blocks_.touch(PageTable::get_block(page)); }
   void record_clean(PageIndex page);
   uint64_t get_resident_count() const { return resident_count_; }

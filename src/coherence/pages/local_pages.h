@@ -82,8 +82,12 @@ struct LocalPages : AsyncScope {
   PageSet captured_pages;
   /// The owned pages that no client of this node has accessed since a restore or an adoption. It only serves speed.
   PageSet unused_pages;
+  /// Those of `unused_pages` that this node has requested for a client that is expected to reach them.
+  PageSet expected_pages;
   /// The pages and copies that came from another node's `unused_pages`, and that no client here has accessed.
   PageSet unused_arrivals;
+  /// The pages that were writable when they were discarded. Some may have changed since. It only serves speed.
+  PageSet discarded_pages;
   PageWaiters waiters;
   HoldTable holds;
   /// Counts resident pages, pages that were requested, and copy-on-write images.

@@ -10,6 +10,10 @@ constexpr uint64_t kMinStreamPageCount = 256;
 /// Mapping so many pages takes the event loop 0.4 ms, and writing them takes a thread 1 ms or more.
 constexpr uint64_t kMaxExtensionPageCount = 4 * kChunkPageCount;
 constexpr uint64_t kMaxPreparedPageCount = 2 * kMaxExtensionPageCount;
+/// So many written pages of a chunk, or half of an adjacent one, show a pass over discarded pages.
+constexpr uint64_t kMinRewrittenPageCount = kChunkPageCount / 8;
+
+constexpr PageRun get_chunk_run(uint64_t chunk) { return {chunk * kChunkPageCount, kChunkPageCount}; }
 
 }  // namespace
 
@@ -44,11 +48,65 @@ PageIndex WriteExtender::extend_stream(ClientId client, PageIndex end, uint64_t 
   for (PageIndex page = end; page < prepared_end; page = get_chunk_end(page)) {
     const PageRun part{page, std::min(region.end(), get_chunk_end(page)) - page};
     writeback_.prepare_images(part);
+    prepare_discarded_frames(part);
     if (stream_page_count >= kChunkPageCount && !pages_.table.get_state(part.end() - 1).is_resident) {
       prepare_zero_pages(part);
     }
   }
   return end;
+}
+
+bool WriteExtender::is_rewriting_discarded_pages(PageIndex page) const {
+  const uint64_t chunk = get_chunk(page);
+  const auto count_writable_pages = [this](uint64_t index) {
+    return pages_.table.get_writable_pages().count(get_chunk_run(index));
+  };
+  return pages_.discarded_pages.contains(page) &&
+         (count_writable_pages(chunk) >= std::min(kMinRewrittenPageCount, pages_.mapping.get_slice_page_count()) ||
+          std::max(count_writable_pages(chunk + 1), chunk > 0 ? count_writable_pages(chunk - 1) : 0) >=
+              kChunkPageCount / 2);
+}
+
+void WriteExtender::restore_discarded_pages(ClientId client, uint64_t chunk, Mapper map) {
+  const auto is_restorable = [this](PageIndex page, const PageEntry& entry) {
+    return entry.storage == Storage::kZero && is_ready(page, entry);
+  };
+  for (const PageRun discarded_run : pages_.discarded_pages.find_runs(get_chunk_run(chunk))) {
+    for (const PageRun ready_run : pages_.table.find_runs(discarded_run, is_restorable)) {
+      const PageRun run = acquire_ready_pages(client, ready_run);
+      if (run.count > 0) {
+        count_probe<"coherence.discarded_pages_restored">();
+        map(run);
+      }
+      if (run != ready_run) {
+        return;
+      }
+    }
+  }
+  pages_.discarded_pages.clear(get_chunk_run(chunk));
+}
+
+void WriteExtender::restore_next_discarded_pages(ClientId client, uint64_t chunk, Mapper map) {
+  const PageIndex first = chunk * kChunkPageCount;
+  const uint64_t distance = std::min(first, kMaxExtensionPageCount);
+  const uint64_t chunk_count = pages_.table.get_writable_pages().count({first - distance, distance}) / kChunkPageCount;
+  const PageRun region = access_.get_region(first);
+  for (uint64_t index = 1; index <= 3 * chunk_count + 1 && region.contains(first + index * kChunkPageCount); ++index) {
+    if (index <= chunk_count) {
+      restore_discarded_pages(client, chunk + index, map);
+    } else {
+      prepare_discarded_frames(get_chunk_run(chunk + index));
+    }
+  }
+}
+
+void WriteExtender::prepare_discarded_frames(PageRun range) {
+  const auto is_resident = [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_resident; };
+  for (const PageRun discarded_run : pages_.discarded_pages.find_runs(range)) {
+    for (const PageRun run : pages_.table.find_runs(discarded_run, is_resident)) {
+      pages_.mapping.prepare_frames(run);
+    }
+  }
 }
 
 PageRun WriteExtender::acquire_ready_pages(ClientId client, PageRun run) {

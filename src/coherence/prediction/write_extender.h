@@ -19,6 +19,13 @@ class WriteExtender {
   /// stream went through them.
   PageIndex extend_stream(ClientId client, PageIndex end, uint64_t stream_page_count, Mapper map);
 
+  /// Whether a write to `page` seems to be part of a pass over discarded pages, in any order within each chunk.
+  bool is_rewriting_discarded_pages(PageIndex page) const;
+  /// Makes the ready pages of `chunk` writable that were so before their discard.
+  void restore_discarded_pages(ClientId client, uint64_t chunk, Mapper map);
+  /// The same for about as many chunks after `chunk` as are writable before it. Prepares the frames of further ones.
+  void restore_next_discarded_pages(ClientId client, uint64_t chunk, Mapper map);
+
   /// Whether `page` can become writable with no grant, invalidation, load or copy.
   bool is_ready(PageIndex page, const PageEntry& entry) const {
     return entry.is_local_for(Access::kWrite) && entry.is_idle() && !entry.has_readers() &&
@@ -30,6 +37,8 @@ class WriteExtender {
   std::vector<PageRun> prepare_zero_pages(PageRun range);
 
  private:
+  void prepare_discarded_frames(PageRun range);
+
   LocalPages& pages_;
   FrameCache& cache_;
   Writeback& writeback_;

@@ -128,6 +128,7 @@ void Owner::reset(Generation generation) {
   invalidation_completed_.notify_all();
   are_transfers_suspended_ = false;
   grantees_.clear();
+  contenders_.clear();
 }
 
 void Owner::serve_read(const wire::ReadRequestT& request) {
@@ -179,12 +180,13 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
     was_reader = was_reader || pages_.table.has_reader(page, request.requester);
     pages_.table.add_reader(page, request.requester);
   }
-  const wire::WithPayload<wire::ReadGrantT> grant{{.first_page = run.first,
-                                                   .page_count = static_cast<uint32_t>(run.count),
-                                                   .request_id = request.request_id,
-                                                   .is_congested = grants_.is_full(),
-                                                   .is_unused = pages_.unused_pages.contains(run.first)},
-                                                  is_zero ? Buffer() : pages_.copy_frames(run)};
+  const wire::WithPayload<wire::ReadGrantT> grant{
+      {.first_page = run.first,
+       .page_count = static_cast<uint32_t>(run.count),
+       .request_id = request.request_id,
+       .is_congested = grants_.is_full(),
+       .is_unused = record_unused_grant(run.first, request.requester, request.is_prefetch)},
+      is_zero ? Buffer() : pages_.copy_frames(run)};
   const Lane lane = choose_grant_lane(run, request.is_prefetch, was_reader, grant.payload);
   messenger_.send(request.requester, grant, lane);
   grants_.record_grant(request.requester, lane, grant.payload.size());
@@ -193,8 +195,10 @@ void Owner::serve_read(const wire::ReadRequestT& request) {
 
 void Owner::serve_transfer(const wire::TransferRequestT& request) {
   // The requester has charged no credit for such pages.
-  const auto is_unused = [this](PageIndex page, const PageEntry& entry) {
-    return pages_.unused_pages.contains(page) && (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
+  const auto is_unused = [&](PageIndex page, const PageEntry& entry) {
+    return pages_.unused_pages.contains(page) &&
+           (!pages_.expected_pages.contains(page) || contenders_.contains(request.requester)) &&
+           (entry.storage == Storage::kClean || entry.storage == Storage::kZero);
   };
   const PageRun offered_run = request.takes_only_unused ? pages_.table.take_while(get_message_run(request), is_unused)
                                                         : get_message_run(request);
@@ -224,6 +228,14 @@ void Owner::serve_transfer(const wire::TransferRequestT& request) {
       request.is_discard ? request.requester : NodeId::kNone);
 }
 
+bool Owner::record_unused_grant(PageIndex page, NodeId requester, bool is_prefetch) {
+  const bool is_unused = pages_.unused_pages.contains(page);
+  if (is_unused && !is_prefetch && pages_.expected_pages.contains(page)) {
+    contenders_.insert(requester);
+  }
+  return is_unused;
+}
+
 void Owner::refuse_transfer(const wire::TransferRequestT& request) {
   if (!are_transfers_suspended_) {
     messenger_.send(request.requester, wire::OwnershipGrantT{.first_page = request.first_page, .needs_commit = true});
@@ -241,7 +253,9 @@ void Owner::grant_ownership(PageRun run, const wire::TransferRequestT& request, 
   }
   grantees_.insert(request.requester);
   wire::WithPayload<wire::OwnershipGrantT> grant{
-      {.first_page = run.first, .needs_commit = true, .is_unused = pages_.unused_pages.contains(run.first)}};
+      {.first_page = run.first,
+       .needs_commit = true,
+       .is_unused = record_unused_grant(run.first, request.requester, request.is_prefetch)}};
   pages_.unused_pages.clear(run);
   std::vector<wire::GrantedExtent>& extents = grant.message.extents;
   size_t payload_size = 0;

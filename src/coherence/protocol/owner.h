@@ -53,6 +53,8 @@ class Owner : public AsyncScope {
   void serve_read(const wire::ReadRequestT& request);
   void serve_transfer(const wire::TransferRequestT& request);
   /// `has_copy` tells, for each page of `run`, whether the requester has its current contents.
+  /// Returns whether `page`, which `requester` is granted, is unused.
+  bool record_unused_grant(PageIndex page, NodeId requester, bool is_prefetch);
   void refuse_transfer(const wire::TransferRequestT& request);
   void grant_ownership(PageRun run, const wire::TransferRequestT& request, const std::vector<bool>& has_copy);
 
@@ -78,6 +80,8 @@ class Owner : public AsyncScope {
   absl::btree_set<PageIndex> refused_discards_;  ///< Their first pages, until the invalidation completes.
   bool are_transfers_suspended_ = false;
   absl::btree_set<NodeId> grantees_;  ///< The nodes that have been given a page since the last reset.
+  /// The nodes that have faulted on one of LocalPages::expected_pages, and so may take the others.
+  absl::btree_set<NodeId> contenders_;
 };
 
 }  // namespace floe

@@ -255,6 +255,7 @@ Result<> Reassignment::receive_handover(const wire::HandoverT& handover) {
 
 void Reassignment::take_ownership(const wire::OwnedExtent& extent) {
   pages_.unused_pages.insert(get_run(extent));
+  pages_.expected_pages.clear(get_run(extent));
   const Storage storage = extent.location().stripe() == 0 ? Storage::kZero : Storage::kClean;
   for (const PageIndex page : get_run(extent).get_pages()) {
     if (!pages_.table[page].is_owned()) {

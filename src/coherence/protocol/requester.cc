@@ -325,6 +325,7 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
   }
   if (request.takes_only_unused) {
     pages_.unused_pages.insert(run);
+    pages_.expected_pages.insert(run);
   }
   if (request.on_granted) {
     request.on_granted(run);

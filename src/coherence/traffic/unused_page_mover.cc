@@ -33,6 +33,11 @@ void UnusedPageMover::record_use(ClientId client, PageRun run, Access access) {
       kMinChunksAhead + kChunksPerUsedChunk * used_chunks_.count({chunk - lower_distance, lower_distance});
   const uint64_t behind_count = kChunksPerUsedChunk * used_chunks_.count({chunk + 1, kUsedChunkDistance});
   const PageRun region = access_.get_region(run.first);
+  // The earlier request for this chunk was refused, or its pages were taken again. So, probably, were the next ones.
+  if (const PageState state = pages_.table.get_state(std::min(get_chunk_end(run.first), region.end()) - 1);
+      requested_chunks_.contains(chunk) && !state.is_owned() && state.is_idle()) {
+    requested_chunks_.clear({chunk - std::min(chunk, behind_count), std::min(chunk, behind_count) + 1 + ahead_count});
+  }
   for (uint64_t distance = 0; distance <= std::max(ahead_count, behind_count); ++distance) {
     if (distance <= ahead_count) {
       queue_chunk(client, chunk + distance, region);

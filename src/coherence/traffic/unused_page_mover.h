@@ -11,8 +11,8 @@ namespace floe {
 ///
 /// Faults would move them in short runs, with a round trip for each. So once this node's clients have used many pages
 /// that their owners had not, it requests the chunks ahead of them. An owner grants only pages that it has not used, so
-/// the requests end where another task works, and that task takes back in the same way what they took too early. Pages
-/// with no frame move as locations, and are loaded here, from all their holders at once.
+/// the requests end where another task works, and that task's first fault on what they took lets it take all back.
+/// Pages with no frame move as locations, and are loaded here, from all their holders at once.
 class UnusedPageMover : public AsyncScope {
  public:
   UnusedPageMover(LocalPages& pages, PageLoader& loader, Requester& requester, PageAccess& access,

@@ -72,6 +72,8 @@ class Writeback : public AsyncScope {
   uint64_t get_working_set_count() const { return unbatched_count_ + evicted_pages_.size(); }
   /// The images that are in no batch and hold no credit.
   uint64_t get_uncharged_image_count() const;
+  /// The frames that images take.
+  uint64_t get_image_count() const { return batched_image_count_ + (capture_ ? capture_->image_count : 0); }
   /// The pages made durable so far.
   uint64_t get_written_count() const { return written_count_; }
 
@@ -123,6 +125,7 @@ class Writeback : public AsyncScope {
   struct Capture {
     FlushedPages result;
     std::deque<StripeBuffer> images;
+    Buffer unused_arena;  ///< What the images have left of their newest DiscardableMemory.
     uint64_t image_count = 0;
     PageSet unchanged_pages;  ///< The dirty pages that still equal their copy in `images`.
     bool images_take_credit = false;
@@ -161,7 +164,9 @@ class Writeback : public AsyncScope {
 
   /// Makes images of the captured pages of `range`, and returns their number. It charges no credit.
   uint64_t make_images(PageRun range);
-  /// The same for pages that are about to change or leave. Returns the credit that the new images take.
+  Buffer allocate_image_buffer();
+  /// The same as `make_images` for pages that are about to change or leave. Returns the credit that the new images
+  /// take.
   uint64_t preserve_captured_pages(PageRun range);
   bool can_send_images() const;
   Batch take_image_batch();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/background_destruction.h"
+#include "base/discardable_memory.h"
 #include "base/probe.h"
 #include "coherence/writeback/writeback.h"
 
@@ -129,7 +130,7 @@ uint64_t Writeback::make_images(PageRun range) {
   std::deque<StripeBuffer>& images = capture_->images;
   for (uint64_t remaining_count = image_count; remaining_count > 0;) {
     if (images.empty() || images.back().get_free_count() == 0) {
-      images.emplace_back(Buffer::allocate_aligned(store_.get_stripe_capacity() * kPageSize));
+      images.emplace_back(allocate_image_buffer());
     }
     const uint64_t page_count = std::min(remaining_count, images.back().get_free_count());
     images.back().append_frames(pages_.mapping, pages_.captured_pages.erase_first(page_count, range.first));
@@ -138,6 +139,21 @@ uint64_t Writeback::make_images(PageRun range) {
   capture_->image_count += image_count;
   pages_.frames.charge(image_count);
   return image_count;
+}
+
+// The memory of a large capture's images is kept for the next one.
+Buffer Writeback::allocate_image_buffer() {
+  constexpr size_t kArenaSize = DiscardableMemory::kReusedSize;
+  const size_t size = store_.get_stripe_capacity() * kPageSize;
+  Buffer& arena = capture_->unused_arena;
+  if (arena.size() < size && capture_->remaining_count * kPageSize >= 4 * kArenaSize) {
+    const auto memory = std::make_shared<DiscardableMemory>(kArenaSize);
+    arena = Buffer(memory, memory->get_bytes());
+  }
+  if (arena.size() < size) {
+    return Buffer::allocate_aligned(size);
+  }
+  return std::exchange(arena, arena.slice(size, arena.size() - size)).slice(0, size);
 }
 
 // Images leave the writers some credit, unless the writers would take it all and starve the checkpoint. One batch may

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -115,6 +116,32 @@ void write_frames(int file, PageRun run, uint64_t offset, const Buffer& source) 
     call_fallocate(file, 0, run);
   }
   copy_frames(::pwrite, file, offset, source.span());
+}
+
+void write_zeros(int file, PageRun run) {
+  constexpr uint64_t kZeroPageCount = 32;
+  static const Buffer zeros = Buffer::copy_from(std::string(kZeroPageCount * kPageSize, '\0'));
+  for (PageIndex page = run.first; page < run.end(); page += kZeroPageCount) {
+    const PageRun part{page, std::min(kZeroPageCount, run.end() - page)};
+    write_frames(file, part, page * kPageSize, zeros.slice(0, part.get_byte_count()));
+  }
+}
+
+/// Unlike `write_zeros`, it does not hold the lock of the inode, for which other threads would spin.
+void clear_through_mapping(int file, PageRun run) {
+  const size_t size = run.get_byte_count();
+  void* const address =
+      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, static_cast<off_t>(run.first * kPageSize));
+  if (address == MAP_FAILED) {
+    return write_zeros(file, run);
+  }
+  // A read fault maps the frames around it too, and writable. Unlike a store, it reports a failure without a signal.
+  if (::madvise(address, size, MADV_NOHUGEPAGE) == 0 && ::madvise(address, size, MADV_POPULATE_READ) == 0) {
+    std::memset(address, 0, size);
+  } else {
+    write_zeros(file, run);
+  }
+  ::munmap(address, size);
 }
 
 }  // namespace
@@ -227,6 +254,22 @@ void FrameFile::write(uint64_t offset, Buffer source) {
   for_each_part(offset, source.size(), [&](uint64_t file_offset, size_t index, size_t size) {
     submit_write(get_covering_run(file_offset, size), file_offset, source.slice(index, size));
   });
+}
+
+void FrameFile::clear(PageRun run) {
+  for (const PageRun file_run : find_file_runs(run)) {
+    complete_operations(file_run, Access::kWrite);
+    write_zeros(file_.get(), file_run);
+  }
+}
+
+void FrameFile::clear_in_background(PageRun run) {
+  if (run.count < kMinQueuedPageCount || hidden_pages_.contains_any(run)) {
+    return clear(run);
+  }
+  complete_operations(run, Access::kWrite);
+  auto clear_run = [file = file_.get(), run] { clear_through_mapping(file, run); };
+  submit(std::make_shared<Operation>(std::vector{run}, Access::kWrite, std::move(clear_run))).detach();
 }
 
 void FrameFile::read(uint64_t offset, std::span<std::byte> destination) {

@@ -44,6 +44,10 @@ class FrameFile {
   void allocate_in_background(std::vector<PageRun> runs);
   /// Copies `source` to byte `offset`, and allocates the frames as needed.
   void write(uint64_t offset, Buffer source);
+  /// Fills the frames of `run` with zeros, and allocates them as needed.
+  void clear(PageRun run);
+  /// The same on the compute pool, unless `run` is short.
+  void clear_in_background(PageRun run);
   void read(uint64_t offset, std::span<std::byte> destination);
   /// Copies the present contents of `runs` into `destination`.
   Future<> copy(std::vector<PageRun> runs, Buffer destination);

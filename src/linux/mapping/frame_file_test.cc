@@ -119,6 +119,18 @@ TEST_F(FrameFileTest, BackgroundAllocationKeepsPresentFramesAndPrecedesLaterWrit
   EXPECT_EQ(get_status(file->get_descriptor()).st_blocks * 512, 412 * kPageSize);
 }
 
+TEST_F(FrameFileTest, BackgroundClearingCoversItsRunAndPrecedesLaterWrites) {
+  file->write(0, make_buffer(512 * kPageSize, std::byte{1}));
+  file->punch_hole({100, 1});
+  file->clear_in_background({1, 510});
+  file->write(300 * kPageSize, make_buffer(kPageSize, std::byte{2}));
+  const Buffer contents = Buffer::allocate(512 * kPageSize);
+  file->read(0, contents.span());
+  EXPECT_EQ(std::ranges::count(contents.span(), std::byte{1}), 2 * kPageSize);
+  EXPECT_EQ(std::ranges::count(contents.span(), std::byte{2}), kPageSize);
+  EXPECT_EQ(std::ranges::count(contents.span(), std::byte{0}), 509 * kPageSize);
+}
+
 TEST_F(FrameFileTest, NoQueuedWriteFollowsTruncation) {
   const Buffer block = make_buffer(128 * kPageSize, std::byte{1});
   for (uint64_t index = 0; index < 64; ++index) {

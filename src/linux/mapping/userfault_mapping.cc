@@ -165,13 +165,16 @@ void UserfaultMapping::zero_frames(PageRun run) {
 }
 
 void UserfaultMapping::clear_stale_frames(PageRun run) {
-  constexpr size_t kZeroBufferSize = 32 * kPageSize;
-  static const Buffer zeros = Buffer::copy_from(std::string(kZeroBufferSize, '\0'));
   for (const PageRun stale_run : stale_pages_.erase(run)) {
-    const uint64_t end_offset = stale_run.end() * kPageSize;
-    for (uint64_t offset = stale_run.first * kPageSize; offset < end_offset; offset += kZeroBufferSize) {
-      write_frames(offset, zeros.slice(0, std::min(kZeroBufferSize, end_offset - offset)));
-    }
+    kept_frames_.take_frames(stale_run);
+    frames_->clear(stale_run);
+  }
+}
+
+void UserfaultMapping::prepare_frames(PageRun run) {
+  for (const PageRun stale_run : stale_pages_.erase(run)) {
+    kept_frames_.take_frames(stale_run);
+    frames_->clear_in_background(stale_run);
   }
 }
 

@@ -53,6 +53,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void allocate_frames_in_background(std::vector<PageRun> runs) override;
   bool are_frames_busy(PageRun run) override { return frames_->has_pending_operations(run, Access::kWrite); }
   void zero_frames(PageRun run) override;
+  void prepare_frames(PageRun run) override;
   void free_frames(PageRun run) override;
   void map(ClientId client, PageRun run, Access access) override;
   void map_runs(std::span<const PageGrant> grants) override;
