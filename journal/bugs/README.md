@@ -237,6 +237,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
 | [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
 | [L542](L542-start-erases-records.md) | A new process erased earlier records, and nothing kept or named them | partly fixed |
+| [L543](L543-renamed-directory-aborts-node.md) | A node aborted when a task renamed the directory of an append-only file | fixed |
 | [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |
 | [W382](W382-snapshot-part.md) | A part of a snapshot had other elements | fixed |
 | [W383](W383-run-task-ok-before-done.md) | `floe_run_task` returned `FLOE_OK` for a task that was not done | fixed |

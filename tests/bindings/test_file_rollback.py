@@ -298,6 +298,17 @@ def test_file_that_is_renamed_from_or_to_an_append_only_file_is_kept_and_named(c
     assert (jobs.directory / "second_log").read_text() == "staged\n"
 
 
+def test_append_only_file_in_a_renamed_directory_is_kept_and_named(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    subprocess.run("mkdir run; echo 1 > run/log; echo 2 > run/data", shell=True, check=True, cwd=jobs.directory)
+    command = "mv run archive; mkdir run; echo 3 > run/log"
+    run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0", options=["--append-file=run/log"])
+    cluster.run("restore")
+    expected_paths = [str(jobs.directory / name) for name in ("archive", "archive/log", "run/log")]
+    assert sorted(finish_job(cluster, jobs)["untruncated_files"]) == expected_paths
+    assert [(jobs.directory / name).read_text() for name in ("archive/log", "run/data")] == ["1\n", "2\n"]
+
+
 def test_record_before_a_yield_is_named_if_a_later_cut_repeats_its_step(cluster, jobs):
     cluster.create(1, checkpoint_interval="off", deadline="15s")
     step = f"""

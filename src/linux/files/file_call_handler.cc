@@ -39,6 +39,12 @@ uint64_t read_mount_id(pid_t thread_id, const PathArgument& path) {
                                                                                                  : 0;
 }
 
+/// A restore names `path` and leaves it as it is. If only one name of a rename is logged, undoing that one could
+/// destroy the file's only copy.
+FileChange describe_unlogged_change(std::string path) {
+  return {.path = std::move(path), .flags = kHasChangedContents | kHasUnloggedFiles};
+}
+
 /// Whether the source exists, on the mount of the target's directory.
 bool can_rename(const FileCall& call) {
   const uint64_t mount_id = read_mount_id(call.thread_id, call.path);
@@ -281,15 +287,21 @@ void FileCallHandler::handle_rename(const FileCall& call) {
   }
   if (source && target) {
     restart_tracker_.handle_rename(*source, *target);
-    if (!is_declared_file(source->path) && !is_declared_file(target->path)) {
-      return log_changes(describe_rename(source->path, target->path, call.flags));
+    std::vector<FileChange> changes = describe_rename(source->path, target->path, call.flags);
+    std::set<std::string> unlogged_paths;
+    for (const FileChange& change : changes) {
+      if (!change.source_path.empty() && (is_declared_file(change.source_path) || is_declared_file(change.path))) {
+        unlogged_paths.insert({change.source_path, change.path});
+      }
     }
-  }
-  // The other name is not logged, so undoing this one could destroy the file's only copy. A restore names it instead.
-  for (const std::optional<ObservedFile>& file : {source, target}) {
-    if (file && can_rename(call)) {
-      log_changes({{.path = file->path, .flags = kHasChangedContents | kHasUnloggedFiles}});
+    for (FileChange& change : changes) {
+      if (unlogged_paths.contains(change.path)) {
+        change = describe_unlogged_change(change.path);
+      }
     }
+    log_changes(std::move(changes));
+  } else if ((source || target) && can_rename(call)) {
+    log_changes({describe_unlogged_change(source ? source->path : target->path)});
   }
 }
 
@@ -356,7 +368,7 @@ void FileCallHandler::log_changes(std::vector<FileChange> changes) {
 // A restore takes the job's record from its cut, so only the log can tell it what began later.
 void FileCallHandler::report_unlogged_files() {
   if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
-    log_changes({{.path = command_.working_directory + "/", .flags = kHasChangedContents | kHasUnloggedFiles}});
+    log_changes({describe_unlogged_change(command_.working_directory + "/")});
     report_condition(FileEventKind::kUnlogged);
   }
 }
