@@ -115,6 +115,32 @@ def test_writer_reaches_only_one_other_node(is_leader_reached):
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
 
 
+def test_writers_reach_only_the_former_and_the_present_leader():
+    node_count, writer, second_writer = 20, 18, 19
+    with NamespacedMachines(node_count) as machines:
+        start_cluster(machines, deadline="60s", node_count=node_count)
+        leader = machines.get_status()["leader"]
+        peers = [node for node in range(node_count) if node not in (writer, leader)]
+        run_client(machines, writer, "dirty", "--size=1MiB", "--count=256")
+
+        def count_terms():
+            return sum(machines.read_log(node).count("leading in term") for node in peers)
+
+        term_count = count_terms()
+        drop_peers = f"ip saddr {{ {', '.join(map(machines.get_host, peers))} }} drop"
+        set_input_rules(machines, writer, drop_peers)
+        set_input_rules(machines, leader, drop_peers)
+        wait_until(lambda: count_terms() > term_count, "another node leads")
+        set_input_rules(machines, leader, "")
+        assert run_client(machines, writer, "verify")["versions"] == [256]
+        run_client(machines, second_writer, "dirty", "--region=second", "--size=1MiB", "--count=256")
+        kept_nodes = (second_writer, machines.get_status()["leader"])
+        hosts = [machines.get_host(node) for node in range(node_count) if node not in kept_nodes]
+        set_input_rules(machines, second_writer, f"ip saddr {{ {', '.join(hosts)} }} drop")
+        assert run_client(machines, writer, "verify", "--region=second")["versions"] == [256]  # Through both leaders.
+        assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
+
+
 def test_freeze_measures_an_append_only_file_behind_a_broken_link():
     with NamespacedMachines(NODE_COUNT) as machines:
         start_cluster(machines, checkpoint_interval="off")

@@ -195,12 +195,14 @@ void Link::dial_relay_if_due() {
     relay_backoff_ = kMinRelayBackoff;
     relay_time_ = peer_.relay == NodeId::kNone ? now + relay_backoff_ : now;
   }
-  const LinkPeer* relay = now >= *relay_time_ ? choose_relay_(tried_relays_) : nullptr;
-  if (relay == nullptr) {
+  const std::vector<RelayRoute> routes = now >= *relay_time_ ? choose_relay_(tried_relays_) : std::vector<RelayRoute>();
+  if (routes.empty()) {
     return;
   }
-  const bool is_new_relay = std::ranges::count(tried_relays_, relay->id) == 0;
-  dial_relay(*relay);
+  const bool is_new_relay = std::ranges::count(tried_relays_, routes.front().first_relay->id) == 0;
+  for (const RelayRoute& route : routes) {
+    dial_relay(route);
+  }
   if (lane_ == Lane::kControl && is_new_relay && tried_relays_.size() < kInitialRelayCount &&
       now >= peer_.refusal_end_time) {
     relay_time_ = now + kDialWatchInterval;
@@ -212,29 +214,33 @@ void Link::dial_relay_if_due() {
 
 void Link::switch_to_relay() {
   if (is_connected_ ? !latest_connection_.is_relayed : has_demand_) {
-    if (const LinkPeer* relay = choose_relay_({})) {
-      dial_relay(*relay);
+    for (const RelayRoute& route : choose_relay_({})) {
+      dial_relay(route);
     }
   }
 }
 
-void Link::dial_relay(const LinkPeer& relay) {
+void Link::dial_relay(const RelayRoute& route) {
+  const LinkPeer& relay = *route.first_relay;
   if (std::ranges::count(tried_relays_, relay.id) == 0) {
     tried_relays_.push_back(relay.id);
   }
-  const auto& relay_dial = dial_by_relay_[relay.id] =
-      std::make_shared<LinkHandshake>(context_, [this, relay_id = relay.id](Result<EstablishedConnection> result) {
-        handle_relay_result(relay_id, std::move(result));
-      });
-  relay_dial->dial(relay.id, lane_, relay.address, peer_.id);
+  const auto& relay_dial = dial_by_relay_[relay.id] = std::make_shared<LinkHandshake>(
+      context_, [this, route](Result<EstablishedConnection> result) { handle_relay_result(route, std::move(result)); });
+  std::vector<NodeId> nodes = route.later_relays;
+  nodes.insert(nodes.begin(), relay.id);
+  nodes.push_back(peer_.id);
+  relay_dial->dial_route(nodes, lane_, relay.address);
 }
 
-void Link::handle_relay_result(NodeId relay, Result<EstablishedConnection> result) {
+void Link::handle_relay_result(RelayRoute route, Result<EstablishedConnection> result) {
+  const NodeId relay = route.first_relay->id;
   dial_by_relay_.erase(relay);
   if (!result || !adopt(std::move(*result))) {
     return;
   }
   latest_connection_.is_relayed = true;
+  peer_.later_relays = std::move(route.later_relays);
   if (std::exchange(peer_.relay, relay) == NodeId::kNone) {
     spdlog::warn("node {} at {} is reachable only through node {}", peer_.id, peer_.address, relay);
     std::ranges::for_each(peer_.links, &Link::switch_to_relay);

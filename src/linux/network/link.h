@@ -20,6 +20,8 @@ struct LinkPeer {
   std::string last_error;  ///< Cleared when a connection is established.
   /// The node through which the last connection that this node dialed passes, or kNone.
   NodeId relay = NodeId::kNone;
+  /// The nodes through which it passes after that one.
+  std::vector<NodeId> later_relays;
   /// Until then, the last refusal of a connection suggests that nothing listens at `address`, so fewer relays are
   /// tried.
   TimePoint refusal_end_time;
@@ -29,14 +31,19 @@ struct LinkPeer {
   std::vector<Link*> links;
 };
 
+struct RelayRoute {
+  const LinkPeer* first_relay;
+  std::vector<NodeId> later_relays;
+};
+
 /// One lane to one peer: decides when to dial and which connection its LinkChannel uses. Lives on the event loop.
 ///
 /// While packets wait and direct dials fail, it also dials through a third node, so that one broken path stalls
 /// nothing. TLS and the stream are end to end, so the relay is no more than a path.
 class Link final : private LinkChannel::Observer {
  public:
-  /// Returns null if no relay is to be tried now. It returns one of `tried_relays` only if there is no other.
-  using RelayChooser = Function<const LinkPeer*(const std::vector<NodeId>& tried_relays)>;
+  /// Returns the routes to try now, which may be none. One begins with one of `tried_relays` only if there is no other.
+  using RelayChooser = Function<std::vector<RelayRoute>(const std::vector<NodeId>& tried_relays)>;
 
   /// `thread` runs the channel. If it is not the event loop, it must have ended before the link is destroyed.
   Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
@@ -76,10 +83,10 @@ class Link final : private LinkChannel::Observer {
   /// Tries relays while a dial waits for its TCP connection, or for the hellos, whose packets are larger than TLS's.
   void watch_dial();
   void dial_relay_if_due();
-  void dial_relay(const LinkPeer& relay);
+  void dial_relay(const RelayRoute& route);
   /// Another lane has found the direct path broken, which this one would detect only by its own timeouts.
   void switch_to_relay();
-  void handle_relay_result(NodeId relay, Result<EstablishedConnection> result);
+  void handle_relay_result(RelayRoute route, Result<EstablishedConnection> result);
   void record_failure(const Error& error);
   void start_backoff();
 

@@ -25,6 +25,11 @@ void LinkHandshake::dial(NodeId peer, Lane lane, const std::string& address, Nod
   context_.loop.post(bind_weak(this, [this, address] { resolve(address); }));
 }
 
+void LinkHandshake::dial_route(const std::vector<NodeId>& route, Lane lane, const std::string& address) {
+  later_targets_.assign(route.begin() + 2, route.end());
+  dial(route[0], lane, address, route[1]);
+}
+
 void LinkHandshake::identify_through_relay(NodeId peer, NodeId relay, const std::string& relay_address) {
   is_relayed_identification_ = true;
   dial(relay, Lane::kControl, relay_address, peer);
@@ -105,6 +110,10 @@ void LinkHandshake::advance() {
 void LinkHandshake::start_relayed_handshake() {
   dialed_host_.clear();
   dialed_peer_ = std::exchange(relay_target_, is_relayed_identification_ ? relay_target_ : NodeId::kNone);
+  if (!later_targets_.empty()) {
+    relay_target_ = later_targets_.front();
+    later_targets_.pop_front();
+  }
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(connection_->get_socket()),
                                                 TlsConnection::Role::kDialer);
   authenticated_peer_.reset();

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "linux/network/link_context.h"
 #include "linux/network/link_protocol.h"
@@ -33,6 +35,9 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
 
   /// With a `relay_target`, `peer` only relays, and the result is a connection to that node.
   void dial(NodeId peer, Lane lane, const std::string& address, NodeId relay_target = NodeId::kNone);
+  /// The result is a connection to the last node of `route`. Each of the others relays to the next, and `address` is
+  /// that of the first.
+  void dial_route(const std::vector<NodeId>& route, Lane lane, const std::string& address);
   void dial_task_socket(NodeId peer, const std::string& address, uint64_t socket_id) {
     task_socket_id_ = socket_id;
     dial(peer, Lane::kControl, address);
@@ -70,6 +75,8 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   std::string dialed_host_;
   asio::ip::address dialed_address_;
   NodeId relay_target_ = NodeId::kNone;
+  /// The nodes of the route after `relay_target_`.
+  std::deque<NodeId> later_targets_;
   uint64_t task_socket_id_ = 0;
   Lane lane_ = Lane::kControl;
   bool is_relayed_identification_ = false;

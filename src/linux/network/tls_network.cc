@@ -265,21 +265,41 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
   }
 
-  const LinkPeer* choose_relay(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
+  std::vector<RelayRoute> choose_relay(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
+    std::vector<RelayRoute> routes;
+    const LinkPeer* relay = choose_connected_peer(target, tried_relays);
+    if (relay != nullptr) {
+      routes.push_back({relay, relay->id == target.relay ? target.later_relays : std::vector<NodeId>()});
+    }
     // A peer with a hint is alive, so these dials need no limit.
     if (const NodeId hint = relay_hints_.get_relay(target.id);
         hint != NodeId::kNone && hint != context_.self && hint != target.id && !get_peer(hint).shared.address.empty()) {
-      const bool is_due = tried_relays.size() >= kRelayCountBeforeHint && std::ranges::count(tried_relays, hint) == 0;
-      return is_due ? &get_peer(hint).shared : choose_connected_peer(target, tried_relays);
+      const bool has_tried_others = tried_relays.size() >= kRelayCountBeforeHint ||
+                                    (relay != nullptr && std::ranges::count(tried_relays, relay->id) > 0);
+      return has_tried_others && std::ranges::count(tried_relays, hint) == 0 ? list_hinted_routes(target.id, hint)
+                                                                             : routes;
     }
     if (target.relay == NodeId::kNone) {
       const TimePoint now = context_.loop.now();
       if (now + kRelayDialBurstCount * kMinRelayDialInterval < next_relay_time_) {
-        return nullptr;
+        return {};
       }
       next_relay_time_ = std::max(next_relay_time_, now) + kMinRelayDialInterval;
     }
-    return choose_connected_peer(target, tried_relays);
+    return routes;
+  }
+
+  /// This node may not reach `hint` directly. The second route is this node's path to the leader, and then the
+  /// leader's to `target`.
+  std::vector<RelayRoute> list_hinted_routes(NodeId target, NodeId hint) {
+    std::vector<RelayRoute> routes{{&get_peer(hint).shared, {}}};
+    const NodeId leader = relay_hints_.default_relay;
+    std::vector<NodeId> path{get_relay(leader), leader, hint == leader ? NodeId::kNone : hint};
+    std::erase_if(path, [this](NodeId node) { return node == NodeId::kNone || node == context_.self; });
+    if (path.front() != hint && std::ranges::count(path, target) == 0) {
+      routes.push_back({&get_peer(path.front()).shared, {path.begin() + 1, path.end()}});
+    }
+    return routes;
   }
 
   /// Returns a peer other than `target` with a direct control connection, or null. It avoids `tried_relays`, then
