@@ -350,7 +350,8 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   // The ranks of an MPI job write each page of their save once.
   const bool is_deferred =
       directive_.do_hosts_defer_flush && jobs_.get_task_count() > 0 && jobs_.sum_save_bytes(false) == 0;
-  space_.get_writeback().set_eager(directive_.must_flush_eagerly && !is_deferred);
+  space_.get_writeback().set_eager(directive_.must_flush_eagerly && !is_deferred,
+                                   get_stop_level(directive_) < StopLevel::kWritesStopped);
   store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();
   const bool is_flushing_cut =

@@ -13,6 +13,7 @@ constexpr Duration kStallMemory = 250ms;
 
 /// Writing a page back as soon as it is dirty would protect it again before the faulting store has retired.
 constexpr Duration kEagerPeriod = 50ms;
+constexpr int kEagerBackoffFactor = 8;
 
 /// After this long with no writeback for lack of credit, the working set is only the dirty pages.
 constexpr Duration kWorkingSetMemory = 5s;
@@ -46,6 +47,11 @@ void Writeback::mark_dirty(PageRun run) {
     }
   }
   cold_pages_.record_write(run);
+  if (eager_timer_.is_pending()) {
+    const uint64_t repeated_count = eagerly_dirtied_pages_.clear(run);
+    eagerly_dirtied_pages_.insert(run);
+    eager_progress_count_ += static_cast<int64_t>(run.count) - 2 * static_cast<int64_t>(repeated_count);
+  }
   is_thrashing_ = evicted_pages_.clear(run) > 0 || is_thrashing_;
   if (credit_count > 0) {
     pages_.dirty.charge(credit_count);
@@ -133,15 +139,24 @@ void Writeback::reduce_to(uint64_t page_count) {
   handle_pressure();
 }
 
-void Writeback::set_eager(bool is_eager) {
-  if (!is_eager) {
+void Writeback::set_eager(bool is_eager, bool may_write) {
+  if (!is_eager || (!may_write && eager_period_ > kEagerPeriod)) {
     eager_timer_.cancel();
-  } else if (!eager_timer_.is_pending()) {
-    if (!eager_deferral_timer_.is_pending()) {
-      reduce_to(0);
-    }
-    eager_timer_.start(kEagerPeriod, [this] { set_eager(true); });
+    eagerly_dirtied_pages_ = {};
+    eager_progress_count_ = 0;
   }
+  if (is_eager && !eager_timer_.is_pending()) {
+    run_eager_pass();
+  }
+}
+
+void Writeback::run_eager_pass() {
+  const bool is_futile = std::exchange(eager_progress_count_, 0) < 0;
+  eager_period_ = is_futile ? kEagerBackoffFactor * eager_period_ : kEagerPeriod;
+  if (!eager_deferral_timer_.is_pending()) {
+    reduce_to(0);
+  }
+  eager_timer_.start(eager_period_, [this] { run_eager_pass(); });
 }
 
 Future<> Writeback::flush_all() {

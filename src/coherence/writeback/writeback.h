@@ -90,8 +90,9 @@ class Writeback : public AsyncScope {
 
   /// Starts to write back the least recently dirtied pages until `page_count` of the current ones are left.
   void reduce_to(uint64_t page_count);
-  /// While eager, every dirty page is written back after a short delay.
-  void set_eager(bool is_eager);
+  /// While eager, every dirty page is written back after a short delay. Each pass costs the writers a fault for each
+  /// page, so that delay grows while they keep rewriting the same pages, and `may_write`.
+  void set_eager(bool is_eager, bool may_write);
   /// Until `forget_freeze_start`, the pages that were dirty at the first call count as flushed by every capture.
   void record_freeze_start() { freeze_start_ = freeze_start_.value_or(FreezeStart{unbatched_count_, written_count_}); }
   void forget_freeze_start() { freeze_start_.reset(); }
@@ -140,6 +141,7 @@ class Writeback : public AsyncScope {
   uint64_t get_limit_count() const { return std::min(credit_count_, limits_.target_count); }
   bool is_overflowing() const { return get_working_set_count() > get_high_watermark(get_limit_count()); }
   bool has_stalled_recently() const;
+  void run_eager_pass();
   void handle_pressure();
   void request_credit_if_needed();
   uint64_t get_overflow_count() const;
@@ -194,6 +196,11 @@ class Writeback : public AsyncScope {
   DirtyLimits limits_;
   uint64_t requested_count_ = 0;
   Timer eager_timer_{clock_};
+  Duration eager_period_{};
+  /// The pages that have become dirty while `eager_timer_` was pending.
+  PageSet eagerly_dirtied_pages_;
+  /// In this period: the pages that were added to those, less the pages that were among them.
+  int64_t eager_progress_count_ = 0;
   Timer eager_deferral_timer_{clock_};
   Timer stall_timer_{clock_};
   Function<Future<>()> credit_requester_ = []() -> Future<> { return Ok{}; };

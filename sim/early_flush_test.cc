@@ -1,0 +1,43 @@
+// The early flush of a freeze, beside a job that writes each page many times in a step.
+#include "sim/scripted_cluster.h"
+
+namespace floe::sim {
+namespace {
+
+constexpr uint64_t kRewrittenPageCount = 64;
+
+/// A step of 3 s.
+Future<wire::StepResult> rewrite_pages(SimulatedProcess& process, SimulatedMachine& machine, PageIndex first_page) {
+  const ClientThread thread{process.get_client(), 0};
+  for (uint64_t pass = 1; pass <= 300; ++pass) {
+    for (uint64_t index = 0; index < kRewrittenPageCount; ++index) {
+      co_await machine.mapping.store(thread, (first_page + index) * kPageSize, pass);
+    }
+    co_await sleep_for(machine.clock, 10ms);
+  }
+  co_return wire::StepResult::kNext;
+}
+
+using EarlyFlushTest = ScriptedCluster;
+
+TEST_F(EarlyFlushTest, RewrittenPagesAreFlushedOnlyAFewTimes) {
+  uint64_t step_index = 0;
+  step = [&](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+    step_index = task.get_step_index();
+    return rewrite_pages(process, machine, first_page);
+  };
+  start_cluster();
+  run_job({kNode3});
+  ASSERT_TRUE(wait_until([&] { return step_index == 1; }));
+  run_for(100ms);
+  const Writeback& writeback = get_space(kNode3).get_writeback();
+  const uint64_t initial_count = writeback.get_written_count();
+  const wire::CutReplyT reply =
+      wait_for(cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 12, .is_alarm = true}));
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
+  EXPECT_LE(writeback.get_written_count() - initial_count, 5 * kRewrittenPageCount);
+}
+
+}  // namespace
+}  // namespace floe::sim
