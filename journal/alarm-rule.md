@@ -44,3 +44,21 @@ The margin stays a fifth of the time, for the sync of the tasks' files and for a
 - Two of 2,048 seeds then failed it, and the product was right in both. In one, two nodes took the battery for drained by earlier outages and reported
   1 s, so the oracle now also reads the runtime that each node reports. In the other, a flush of 0.15 s on disks with 40 ms syncs had a deadline of 1 s.
   The rule lets a flush run at half speed, so the oracle now counts the measured flush twice.
+
+## The early flush
+
+Flushing every 50 ms made a step of 0.8 s last over 8 s ([L550](bugs/L550-early-flush-slows-step.md)). The job wrote 36 MiB at random on 4 nodes, 500,000 writes for each task and step.
+With sequential writes, whose faults grant runs, the same freeze took 1.2 to 1.7 s.
+
+| Option | Result |
+|---|---|
+| Hosts wait for a tenth of the time | It helps only a step that ends within that tenth. |
+| Flush each page early only once | Not built. A page that is written twice and then turns cold would stay dirty until the stop point. |
+| Back off while most flushed pages return | Chosen. A step pays for a number of passes that is logarithmic in its length. |
+
+With steps of 2.8 to 3.2 s and hosts that wait for a tenth, three alarms of 12 s each took 8.9 s and interrupted the job. With the backoff they took 3.1 to 3.3 s, and interrupted nothing.
+
+## A late leader
+
+The failure of an attempt is sealed before it is reported. A leader that ran 12 ms late met the request's own timeout first, which said `unknown`. That timeout now reports
+the failure of an attempt that it has outlived, unless a commit has begun since.

@@ -289,5 +289,23 @@ TEST_F(AlarmRuleTest, DetachFromAFrozenClusterNamesARebootedNode) {
   EXPECT_LT(result.seconds, 5);
 }
 
+using LateLeaderTest = ScriptedCluster;
+
+TEST_F(LateLeaderTest, FailedAlarmIsReportedAsFailedByALeaderThatRunsLate) {
+  for (const Duration pause_time : {600ms, 940ms, 960ms}) {
+    start_cluster();
+    store(kNode3, first_page, 1);
+    cluster->pause(kNode3);
+    Future<wire::CutReplyT> alarm = cluster->call<wire::CutReplyT>(
+        kNode0, wire::CutRequestT{.kind = wire::CutKind::kFreeze, .deadline_seconds = 1, .is_alarm = true});
+    run_for(pause_time);
+    cluster->pause(kNode0);
+    run_for(1005ms - pause_time);
+    cluster->resume(kNode0);
+    const wire::CutReplyT reply = wait_for(std::move(alarm));
+    EXPECT_EQ(reply.outcome, wire::CutOutcome::kFailed) << reply.reason;
+  }
+}
+
 }  // namespace
 }  // namespace floe::sim

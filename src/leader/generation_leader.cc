@@ -223,7 +223,8 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
 
 // The node and the command repeat the request for a minute after kUnavailable, which a drop or a rollback would end.
 Future<wire::LeaseExportReplyT> GenerationLeader::lease_export(NodeId node, wire::LeaseExportRequestT request) {
-  Result<wire::LeaseExportReplyT> reply = co_await cuts_.lease_export(node, std::move(request)).as_result();
+  Result<wire::LeaseExportReplyT> reply =
+      co_await cuts_.get_exports().lease_export(node, std::move(request)).as_result();
   if (reply.has_error(ErrorCode::kUnavailable) && !describe_degradation().empty()) {
     // A lost node that had only read copies is still dropped, once its lease has ended.
     Duration lease_time{};

@@ -2,14 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/probe.h"
 #include "coherence/region_map.h"
-#include "control/cut_format.h"
 #include "control/dirty_credit.h"
 #include "control/disk_state.h"
-#include "control/file_sync_agent.h"
 #include "control/local_groups.h"
 #include "control/timing.h"
 #include "jobs/job_cluster.h"
@@ -19,7 +15,6 @@
 #include "leader/cuts/unsynced_files.h"
 #include "leader/membership/drop_policy.h"
 #include "leader/restore/cut_reader.h"
-#include "store/placement.h"
 
 namespace floe {
 namespace {
@@ -27,56 +22,17 @@ namespace {
 /// How often the leader reconsiders whether it can still wait for a step boundary.
 constexpr Duration kHoldPollPeriod = 250ms;
 
-/// A node forgets its failed syncs when it restarts.
-std::set<std::string> list_inherited_failed_files(const ClusterRecord& record, const std::string& group) {
-  const wire::StoredCutT* cut = find_base_cut(record, group);
-  if (cut == nullptr || get_group(record, group).requested_cut == cut->id) {
-    return {};
-  }
-  return {cut->failed_files.begin(), cut->failed_files.end()};
-}
-
-/// Adds what `replies`, those of `nodes`, say of the files and the disks to `part`.
-void add_node_reports(const ClusterRecord& record, const std::vector<NodeId>& nodes,
-                      const std::vector<wire::FlushReplyT>& replies, wire::StoredCutT& part) {
-  std::set<std::string> unsynced_files;
-  std::set<std::string> failed_files = list_inherited_failed_files(record, part.group);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const wire::FlushReplyT& reply = replies[index];
-    if (reply.has_nonlocal_disk && depends_on_node(*record.placement, nodes[index])) {
-      ++part.nonlocal_disk_count;
-    }
-    if (!reply.unsynced_files.empty()) {
-      part.unsynced_file_nodes.push_back(nodes[index]);
-      unsynced_files.insert(reply.unsynced_files.begin(), reply.unsynced_files.end());
-    }
-    failed_files.insert(reply.failed_files.begin(), reply.failed_files.end());
-  }
-  std::copy_n(failed_files.begin(), std::min(failed_files.size(), kMaxUnsyncedFileCount),
-              std::back_inserter(part.failed_files));
-  unsynced_files.merge(failed_files);
-  std::copy_n(unsynced_files.begin(), std::min(unsynced_files.size(), kMaxUnsyncedFileCount),
-              std::back_inserter(part.unsynced_files));
-}
-
-void add_flushed_group(NodeId node, wire::FlushedGroupT flushed, SavedGroup& saved, wire::CutRootT& root) {
-  if (!flushed.keeps_changing) {
-    saved.saved_nodes.push_back(node);
-  }
-  saved.part.stored_bytes += flushed.stored_bytes;
-  std::ranges::move(flushed.jobs, std::back_inserter(saved.part.jobs));
-  root.page_count += flushed.page_count;
-  if (flushed.manifest) {
-    wire::ManifestReferenceT& reference = *root.manifests.emplace_back(std::make_unique<wire::ManifestReferenceT>());
-    reference.node = node;
-    reference.blob = std::move(flushed.manifest);
-  }
-}
-
 /// The nodes flush from their capture on, so the request for the result may wait this long behind their resumption.
 constexpr Duration kMaxResumeTime = 50ms;
 
 }  // namespace
+
+bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_ptr<CutAttempt>& attempt) {
+  if (!attempt.expired() && owner->is_preempted()) {
+    owner.reset();
+  }
+  return attempt.expired();
+}
 
 bool has_tasks(const LeaderContext& context) {
   return std::ranges::any_of(list_participants(context.get_record()),
@@ -215,11 +171,11 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
   begin_phase("recording the cut in etcd");
   co_await std::move(prepared);
 
-  Future<Roots> capture = stop_and_capture(kWholeSpace);
+  Future<CutRoots> capture = stop_and_capture(kWholeSpace);
   if (kind == wire::CutKind::kCheckpoint) {
     capture = restart_on_silence(std::move(capture));
   }
-  Roots roots = co_await std::move(capture);
+  CutRoots roots = co_await std::move(capture);
   const auto capture_time = std::chrono::duration_cast<std::chrono::seconds>(context_.clock.get_unix_time());
   if (has_captured_unheld_job_ &&
       (kind == wire::CutKind::kCheckpoint || (!is_awaiting_jobs_ && get_remaining_wait_time(kind) > 0s))) {
@@ -257,7 +213,7 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm
 }
 
 Future<SavedCut> CutAttempt::capture_and_flush_image(PageRun range) {
-  Roots roots = co_await stop_and_capture(range);
+  CutRoots roots = co_await stop_and_capture(range);
   stops_.resume();
   co_return co_await flush(std::move(roots), 0s);
 }
@@ -444,7 +400,7 @@ Future<> CutAttempt::hold_jobs_for_checkpoint() {
 }
 
 // The stop would otherwise stall every job and writer until the silent node is lost.
-Future<CutAttempt::Roots> CutAttempt::restart_on_silence(Future<Roots> capture) {
+Future<CutRoots> CutAttempt::restart_on_silence(Future<CutRoots> capture) {
   return supervise_future(*this, std::move(capture), [this] {
     if (!context_.monitor.select_unreachable(nodes_.empty() ? list_needed_nodes(context_, groups_) : nodes_).empty()) {
       is_preempted_ = true;
@@ -460,23 +416,7 @@ Future<> CutAttempt::abandon_on_preemption() {
   co_return Ok{};
 }
 
-// An image has one root, with every region.
-CutAttempt::Roots CutAttempt::make_roots() const {
-  const ClusterRecord& record = context_.get_record();
-  Roots roots;
-  for (const std::string& group : is_image_ ? std::vector{kDefaultGroup} : list_groups(record, groups_)) {
-    wire::CutRootT& root = roots[group];
-    root.format_version = kCutFormatVersion;
-    for (const auto& region : record.regions) {
-      if (is_image_ || region->group == group) {
-        root.regions.push_back(std::make_unique<wire::RegionT>(*region));
-      }
-    }
-  }
-  return roots;
-}
-
-Future<CutAttempt::Roots> CutAttempt::stop_and_capture(PageRun range) {
+Future<CutRoots> CutAttempt::stop_and_capture(PageRun range) {
   begin_phase("waiting for another stop point");
   permit_ = stops_.enqueue(priority_);
   co_await stops_.wait_for_turn(permit_);
@@ -500,7 +440,7 @@ Future<CutAttempt::Roots> CutAttempt::stop_and_capture(PageRun range) {
   if (is_by_region) {
     co_await context_.writer.wait_for_queued_updates();
   }
-  Roots roots = make_roots();
+  CutRoots roots = make_roots(context_.get_record(), groups_, is_image_);
   if (roots.empty()) {
     co_return make_error(ErrorCode::kNotFound, "{} has no region and no job", describe_groups(groups_));
   }
@@ -535,47 +475,19 @@ Future<CutAttempt::Roots> CutAttempt::stop_and_capture(PageRun range) {
     preempt();
     co_return make_error(ErrorCode::kConflict, "the first named group was created at the stop point");
   }
-  co_return make_roots();
+  co_return make_roots(context_.get_record(), groups_, is_image_);
 }
 
-Future<SavedCut> CutAttempt::flush(Roots roots, Duration file_sync_timeout) {
+Future<SavedCut> CutAttempt::flush(CutRoots roots, Duration file_sync_timeout) {
   begin_phase("flushing");
   const wire::FlushRequestT request{.epoch = epoch_, .file_sync_seconds = to_seconds(file_sync_timeout)};
   auto replies = co_await context_.broadcaster.gather<wire::FlushReplyT>(nodes_, request, get_remaining_time());
-  SavedCut cut;
-  cut.stopped_nodes = nodes_;
   for (size_t index = 0; index < nodes_.size(); ++index) {
-    if (replies[index].groups.size() != roots.size()) {
-      co_return make_error(ErrorCode::kInvalidArgument, "node {} has flushed {} of {} groups", nodes_[index],
-                           replies[index].groups.size(), roots.size());
-    }
     flushed_bytes_ += replies[index].flushed_bytes;
     flushed_counts_[nodes_[index]] = count_pages(replies[index].flushed_bytes);
-    if (replies[index].has_damaged_fragments) {
-      cut.damaged_nodes.push_back(nodes_[index]);
-    }
   }
-
   begin_phase("writing the root");
-  std::vector<Future<wire::BlobT>> root_writes;
-  for (auto& [group, root] : roots) {
-    SavedGroup& saved = cut.groups.emplace_back();
-    saved.part.generation = context_.get_record().generation;
-    saved.part.epoch = epoch_;
-    saved.part.group = group;
-    add_node_reports(context_.get_record(), nodes_, replies, saved.part);
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      add_flushed_group(nodes_[index], std::move(*replies[index].groups[root_writes.size()]), saved, root);
-    }
-    std::ranges::transform(root.regions, std::back_inserter(saved.region_pages), &wire::RegionT::first_page);
-    std::ranges::sort(saved.region_pages);
-    root_writes.push_back(store_.write_blob(wire::serialize(root)));
-  }
-  for (size_t index = 0; index < root_writes.size(); ++index) {
-    wire::BlobT blob = co_await std::move(root_writes[index]);
-    cut.groups[index].part.root = std::make_unique<wire::BlobT>(std::move(blob));
-  }
-  co_return std::move(cut);
+  co_return co_await write_roots(*this, context_, store_, epoch_, std::move(roots), nodes_, std::move(replies));
 }
 
 // A long early flush may have idled or written pages twice.

@@ -4,8 +4,7 @@
 
 #include "leader/capacity/capacity.h"
 #include "leader/cuts/checkpoint_hold.h"
-#include "leader/cuts/cut_commit.h"
-#include "store/store.h"
+#include "leader/cuts/cut_roots.h"
 #include "wire/admin.fbs.h"
 
 namespace floe {
@@ -71,9 +70,6 @@ class CutAttempt : public AsyncScope {
   std::string describe_progress() const;
 
  private:
-  /// By group.
-  using Roots = std::map<std::string, wire::CutRootT>;
-
   Duration get_remaining_time() const { return deadline_ - context_.clock.now(); }
   /// The time that may still be spent before the stop.
   Duration get_remaining_wait_time(wire::CutKind kind) const;
@@ -95,17 +91,16 @@ class CutAttempt : public AsyncScope {
   Future<std::vector<std::string>> poll_unheld_jobs();
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();
-  Future<Roots> restart_on_silence(Future<Roots> capture);
+  Future<CutRoots> restart_on_silence(Future<CutRoots> capture);
   std::vector<NodeId> list_nodes_to_stop() const;
   /// Abandons the attempt as preempted if it has stopped a node that a new attempt would leave out.
   bool restart_without_unneeded_nodes();
   Future<> abandon_on_preemption();
   Future<SavedCut> capture_and_flush_image(PageRun range);
   /// Returns the roots, with only their regions.
-  Future<Roots> stop_and_capture(PageRun range);
-  Roots make_roots() const;
+  Future<CutRoots> stop_and_capture(PageRun range);
   /// Returns the cut, without its id and kind, once all of it is durable. A `file_sync_timeout` of 0 syncs no files.
-  Future<SavedCut> flush(Roots roots, Duration file_sync_timeout);
+  Future<SavedCut> flush(CutRoots roots, Duration file_sync_timeout);
   wire::FlushSample measure_flush() const;
   Future<> commit(SavedCut cut);
 
@@ -142,5 +137,8 @@ class CutAttempt : public AsyncScope {
   bool has_begun_commit_ = false;
   Condition abandoned_;
 };
+
+/// Returns whether `attempt`, which `owner` holds unless it is destroyed, has been preempted. It then no longer exists.
+bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_ptr<CutAttempt>& attempt);
 
 }  // namespace floe

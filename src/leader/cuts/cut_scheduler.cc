@@ -3,10 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "coherence/region_map.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
-#include "leader/cuts/export_leases.h"
 #include "leader/membership/drop_policy.h"
 #include "leader/power/power_supervisor.h"
 #include "power/power_summary.h"
@@ -15,21 +13,9 @@
 namespace floe {
 namespace {
 
-/// An export waits for every dirty page of its region, however many.
-constexpr Duration kImageTimeout = 24h;
 constexpr Duration kMaxRebuildWaitTime = 2s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
-
-Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : list_lost_nodes(context)) {
-    if (contains_node(nodes, node)) {
-      return make_error(ErrorCode::kUnavailable, "node {} {}", node,
-                        context.monitor.has_restarted(node) ? "has restarted" : "did not answer");
-    }
-  }
-  return Ok{};
-}
 
 /// Whether a node that every cut needs for its unsaved writes is lost.
 bool has_lost_writer(const LeaderContext& context) {
@@ -63,14 +49,6 @@ std::vector<NodeId> list_full_disks(const LeaderContext& context) {
   return nodes;
 }
 
-/// Returns whether `attempt`, which `owner` holds unless it is destroyed, has been preempted. It then no longer exists.
-bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_ptr<CutAttempt>& attempt) {
-  if (!attempt.expired() && owner->is_preempted()) {
-    owner.reset();
-  }
-  return attempt.expired();
-}
-
 }  // namespace
 
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
@@ -96,7 +74,9 @@ Future<> record_inherited_deadline(const LeaderContext& context) {
 }
 
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
-    : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer) {}
+    : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer), exports_(context, stops, store, [this] {
+        return wait_until_image_allowed();
+      }) {}
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
@@ -134,11 +114,6 @@ Future<> CutScheduler::wait_for_other_groups() {
   co_return Ok{};
 }
 
-Future<> CutScheduler::wait_for_images() {
-  co_await image_mutex_.lock();
-  co_return Ok{};
-}
-
 std::string CutScheduler::describe_overdue_checkpoint() const {
   std::string description;
   for (const GroupCheckpointer& checkpointer : std::views::values(checkpointers_)) {
@@ -163,6 +138,7 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
   const Duration timeout =
       request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context_.options.deadline;
   const TimePoint deadline = context_.clock.now() + timeout;
+  const uint64_t initial_failure_count = failed_freeze_count_;
   Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze
                                         ? freeze(deadline, request.is_alarm)
                                         : checkpoint_groups(request.groups, request.cause, deadline);
@@ -171,6 +147,11 @@ Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
     co_return wire::CutReplyT{
         .outcome = wire::CutOutcome::kFailed,
         .reason = is_freezing() ? "a freeze is still running" : "an earlier cut is still running"};
+  }
+  // A leader that runs late may still be sealing the failure, or may have begun the alarm's next attempt.
+  if (reply.has_error(ErrorCode::kTimeout) && failed_freeze_count_ != initial_failure_count && !is_committing() &&
+      !last_freeze_failure_.empty()) {
+    co_return wire::CutReplyT{.outcome = wire::CutOutcome::kFailed, .reason = last_freeze_failure_};
   }
   if (reply.has_error(ErrorCode::kTimeout)) {
     co_return wire::CutReplyT{.outcome = wire::CutOutcome::kUnknown,
@@ -200,7 +181,7 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
 Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, wire::CutCause cause, TimePoint min_start_time,
                                                  TimePoint deadline) {
   const AsyncMutex::Lock lock = co_await checkpoint_mutex_.lock();
-  co_await image_mutex_.lock();  // The jobs keep running until an earlier image is written.
+  co_await wait_for_images();  // The jobs keep running until an earlier image is written.
   while (true) {
     co_await wait_for_freeze_to_end();
     if (is_frozen(context_.get_record()) && stops_.is_frozen()) {
@@ -272,7 +253,7 @@ Future<wire::CutReplyT> CutScheduler::report_committed_freeze() {
 }
 
 Future<> CutScheduler::run_freeze(TimePoint deadline) {
-  image_attempt_.reset();
+  exports_.restart_image();
   attempt_.reset();
   while (true) {
     std::vector<FreezeWaiter> waiters;
@@ -286,7 +267,7 @@ Future<> CutScheduler::run_freeze(TimePoint deadline) {
       } else if (outcome == wire::CutOutcome::kFailed && were_writes_admitted && !attempt_->has_held_jobs()) {
         admit_writes_for_jobs();
       }
-      image_attempt_.reset();  // It may be queued behind the freeze, whose cut it then uses.
+      exports_.restart_image();  // It may be queued behind the freeze, whose cut it then uses.
       joined_deadline_ = TimePoint::max();
       waiters = std::exchange(freeze_waiters_, {});
       must_retry = is_freezing();
@@ -433,6 +414,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutC
     }
     spdlog::warn("cut {} did not complete {}", reply.cut, reply.reason);
   }
+  if (is_freeze) {
+    last_freeze_failure_ = reply.outcome == wire::CutOutcome::kFailed ? reply.reason : "";
+    failed_freeze_count_ += last_freeze_failure_.empty() ? 0 : 1;
+  }
   if (on_outcome) {
     on_outcome(reply.outcome);
   }
@@ -457,8 +442,8 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutC
 }
 
 void CutScheduler::restart_checkpoint() {
-  if (image_attempt_ && image_attempt_->has_permit()) {
-    image_attempt_.reset();
+  if (exports_.has_permit()) {
+    exports_.restart_image();
   }
   if (attempt_ && !is_freezing() && attempt_->has_permit() && !attempt_->has_begun_commit()) {
     attempt_.reset();
@@ -499,70 +484,6 @@ Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
   stops_.apply_freeze_event(FreezeEvent::kThawCommitted);
   context_.broadcaster.start_publication();
   co_await stops_.send_directive();
-  co_return Ok{};
-}
-
-Future<wire::LeaseExportReplyT> CutScheduler::lease_export(NodeId node, wire::LeaseExportRequestT request) {
-  wire::ExportLeaseT lease;
-  lease.id = request.lease_id;
-  lease.node = node;
-  wire::LeaseExportReplyT reply;
-  while (request.cut == kNoCut) {
-    AsyncMutex::Lock lock = co_await image_mutex_.lock();
-    co_await wait_until_image_allowed();
-    if (is_frozen(context_.get_record())) {
-      break;
-    }
-    const wire::RegionT* region = find_region(context_.get_record().regions, request.region);
-    if (region == nullptr) {
-      co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
-    }
-    ImageOutcome outcome = co_await try_save_image(get_region_chunks(region->first_page, region->size), lease);
-    if (outcome.root) {
-      reply.root = std::make_unique<wire::BlobT>(*std::move(outcome.root));
-      co_return std::move(reply);
-    }
-    lock.reset();  // A checkpoint or the export of another region may not need the missing nodes.
-    co_await wait_for_nodes(std::move(outcome.missing_nodes));
-  }
-
-  const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
-  lease.root = std::make_unique<wire::BlobT>(*cut.root);
-  RecordWriter::Mutation add_lease = [cut_id = cut.id, group = cut.group, lease](ClusterRecord& record) -> Result<> {
-    FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut_id, record.groups.empty() ? GroupScope() : GroupScope{group}));
-    record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
-    return Ok{};
-  };
-  co_await context_.writer.update(std::move(add_lease));
-  reply.root = std::move(lease.root);
-  co_return std::move(reply);
-}
-
-Future<CutScheduler::ImageOutcome> CutScheduler::try_save_image(PageRun range, wire::ExportLeaseT lease) {
-  image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
-  const std::weak_ptr<CutAttempt> attempt = image_attempt_;
-  Future<wire::BlobT> saving =
-      supervise_future(*this, image_attempt_->make_abandonable(image_attempt_->save_image(range, std::move(lease))),
-                       [this]() -> Future<> {
-                         FLOE_RETURN_IF_ERROR(check_none_lost(context_, context_.get_record().homes));
-                         return context_.monitor.wait_for_reports();
-                       });
-  const Result<wire::BlobT> root = co_await saving.as_result();
-  ImageOutcome outcome;
-  if (!discard_if_preempted(image_attempt_, attempt)) {
-    outcome.missing_nodes = std::exchange(image_attempt_, nullptr)->get_omitted_nodes();
-    if (root || outcome.missing_nodes.empty()) {
-      outcome.root = co_await root;
-    }
-  }
-  co_return std::move(outcome);
-}
-
-Future<> CutScheduler::wait_for_nodes(std::vector<NodeId> nodes) {
-  while (subtract_nodes(nodes, list_unavailable_nodes(context_)) != nodes) {
-    co_await check_none_lost(context_, nodes);
-    co_await context_.monitor.wait_for_reports();
-  }
   co_return Ok{};
 }
 

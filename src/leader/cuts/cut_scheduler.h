@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leader/cuts/cut_attempt.h"
+#include "leader/cuts/export_scheduler.h"
 #include "leader/cuts/group_checkpointer.h"
 #include "leader/cuts/partial_freeze.h"
 #include "leader/disks/reclaimer.h"
@@ -32,7 +32,7 @@ class CutScheduler : public AsyncScope {
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
   /// Fails with kConflict if a machine may halt, and with kUnavailable while a silent one may have halted.
   Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
-  Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
+  ExportScheduler& get_exports() { return exports_; }
 
   /// Makes a checkpoint or an export image that has stopped the cluster start again.
   void restart_checkpoint();
@@ -44,7 +44,7 @@ class CutScheduler : public AsyncScope {
   std::optional<Duration> update_max_flush_time();
 
   bool is_freezing() const { return awaits_cut(stops_.get_freeze_state()); }
-  bool is_busy() const { return is_saving_cut() || image_attempt_ != nullptr; }
+  bool is_busy() const { return is_saving_cut() || exports_.is_saving_image(); }
   /// The cut that is at or past its stop point and has no outcome yet, or kNoCut.
   CutId get_pending_cut() const { return attempt_ && attempt_->has_permit() ? attempt_->get_cut() : kNoCut; }
 
@@ -60,7 +60,7 @@ class CutScheduler : public AsyncScope {
   std::string describe_attempt() const { return attempt_ ? attempt_->describe_progress() : ""; }
   // These two complete once the operations that were requested earlier have ended.
   Future<> wait_for_other_groups();
-  Future<> wait_for_images();
+  Future<> wait_for_images() { return exports_.wait_for_images(); }
 
  private:
   struct CompletedCut {
@@ -72,16 +72,6 @@ class CutScheduler : public AsyncScope {
     bool is_alarm = false;
   };
 
-  /// Without a `root`, the attempt was preempted, or has failed without `missing_nodes`.
-  struct ImageOutcome {
-    std::optional<wire::BlobT> root;
-    std::vector<NodeId> missing_nodes;
-  };
-
-  /// Requires the lock of `image_mutex_`.
-  Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
-  /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
-  Future<> wait_for_nodes(std::vector<NodeId> nodes);
   GroupCheckpointer& find_or_add_checkpointer(const std::string& group);
   Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, wire::CutCause cause, TimePoint deadline);
   void record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time);
@@ -118,8 +108,7 @@ class CutScheduler : public AsyncScope {
 
   std::shared_ptr<CutAttempt> attempt_;
   AsyncMutex checkpoint_mutex_;
-  std::shared_ptr<CutAttempt> image_attempt_;
-  AsyncMutex image_mutex_;
+  ExportScheduler exports_;
   /// Orders the requests to freeze and to thaw.
   AsyncMutex request_mutex_;
   std::vector<FreezeWaiter> freeze_waiters_;
@@ -129,6 +118,9 @@ class CutScheduler : public AsyncScope {
   /// effect ends that time.
   TimePoint alarm_deadline_ = TimePoint::max();
   std::optional<Duration> max_flush_time_;
+  /// The attempts of freezes that have failed, and the reason of the last attempt if it is one of them.
+  uint64_t failed_freeze_count_ = 0;
+  std::string last_freeze_failure_;
 
   PartialFreeze partial_freeze_{context_};
   /// For all groups, and for each by itself.

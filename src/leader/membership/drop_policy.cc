@@ -79,6 +79,16 @@ std::vector<NodeId> list_lost_nodes(const LeaderContext& context) {
       context, [&](NodeId node) { return context.monitor.get_silence(node) >= context.options.node_timeout; });
 }
 
+Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : list_lost_nodes(context)) {
+    if (contains_node(nodes, node)) {
+      return make_error(ErrorCode::kUnavailable, "node {} {}", node,
+                        context.monitor.has_restarted(node) ? "has restarted" : "did not answer");
+    }
+  }
+  return Ok{};
+}
+
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context) {
   const Duration lease_time = get_lease_time(context.options.node_timeout, context.get_record().members.size());
   // After a failure of the whole network, the nodes reconnect one by one, and the last of them are not dead.

@@ -8,6 +8,8 @@ namespace floe {
 
 /// The participants that have restarted, have been silent for the node timeout, or are being dropped.
 std::vector<NodeId> list_lost_nodes(const LeaderContext& context);
+/// Fails with kUnavailable if one of `nodes` is lost.
+Result<> check_none_lost(const LeaderContext& context, const std::vector<NodeId>& nodes);
 /// The lost nodes and, from an alarm until its freeze has committed or during an urgent detach, the nodes that have
 /// been silent for a lease time. That time also applies to a battery node while a view change is open.
 std::vector<NodeId> list_drop_candidates(const LeaderContext& context);

@@ -1,0 +1,84 @@
+#include "leader/cuts/export_scheduler.h"
+
+#include "coherence/region_map.h"
+#include "leader/cuts/export_leases.h"
+#include "leader/membership/drop_policy.h"
+
+namespace floe {
+namespace {
+
+/// An export waits for every dirty page of its region, however many.
+constexpr Duration kImageTimeout = 24h;
+
+}  // namespace
+
+Future<> ExportScheduler::wait_for_images() {
+  co_await image_mutex_.lock();
+  co_return Ok{};
+}
+
+Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire::LeaseExportRequestT request) {
+  wire::ExportLeaseT lease;
+  lease.id = request.lease_id;
+  lease.node = node;
+  wire::LeaseExportReplyT reply;
+  while (request.cut == kNoCut) {
+    AsyncMutex::Lock lock = co_await image_mutex_.lock();
+    co_await wait_until_allowed_();
+    if (context_.get_record().mode == wire::Mode::kFrozen) {
+      break;
+    }
+    const wire::RegionT* region = find_region(context_.get_record().regions, request.region);
+    if (region == nullptr) {
+      co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
+    }
+    ImageOutcome outcome = co_await try_save_image(get_region_chunks(region->first_page, region->size), lease);
+    if (outcome.root) {
+      reply.root = std::make_unique<wire::BlobT>(*std::move(outcome.root));
+      co_return std::move(reply);
+    }
+    lock.reset();  // A checkpoint or the export of another region may not need the missing nodes.
+    co_await wait_for_nodes(std::move(outcome.missing_nodes));
+  }
+
+  const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
+  lease.root = std::make_unique<wire::BlobT>(*cut.root);
+  RecordWriter::Mutation add_lease = [cut_id = cut.id, group = cut.group, lease](ClusterRecord& record) -> Result<> {
+    FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut_id, record.groups.empty() ? GroupScope() : GroupScope{group}));
+    record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
+    return Ok{};
+  };
+  co_await context_.writer.update(std::move(add_lease));
+  reply.root = std::move(lease.root);
+  co_return std::move(reply);
+}
+
+Future<ExportScheduler::ImageOutcome> ExportScheduler::try_save_image(PageRun range, wire::ExportLeaseT lease) {
+  image_attempt_ = std::make_shared<CutAttempt>(context_, stops_, store_, context_.clock.now() + kImageTimeout);
+  const std::weak_ptr<CutAttempt> attempt = image_attempt_;
+  Future<wire::BlobT> saving =
+      supervise_future(*this, image_attempt_->make_abandonable(image_attempt_->save_image(range, std::move(lease))),
+                       [this]() -> Future<> {
+                         FLOE_RETURN_IF_ERROR(check_none_lost(context_, context_.get_record().homes));
+                         return context_.monitor.wait_for_reports();
+                       });
+  const Result<wire::BlobT> root = co_await saving.as_result();
+  ImageOutcome outcome;
+  if (!discard_if_preempted(image_attempt_, attempt)) {
+    outcome.missing_nodes = std::exchange(image_attempt_, nullptr)->get_omitted_nodes();
+    if (root || outcome.missing_nodes.empty()) {
+      outcome.root = co_await root;
+    }
+  }
+  co_return std::move(outcome);
+}
+
+Future<> ExportScheduler::wait_for_nodes(std::vector<NodeId> nodes) {
+  while (subtract_nodes(nodes, list_unavailable_nodes(context_)) != nodes) {
+    co_await check_none_lost(context_, nodes);
+    co_await context_.monitor.wait_for_reports();
+  }
+  co_return Ok{};
+}
+
+}  // namespace floe
