@@ -45,5 +45,25 @@ Four details made it hold.
 - A host that restores files is active from the start. A dropped node that went on truncating a file would remove later records.
 - A finished relay can die with a release that it has not forwarded, so the home repeats the last release to the relay's children.
 
-A job that runs only on batteries has its home on a mains node, preferably one that has unsaved writes anyway. That node cannot be dropped
-while the job runs, but it is on the UPS, and a laptop is not.
+A job that runs only on batteries has its home on a mains node, preferably one that has unsaved writes anyway.
+
+## Standbys
+
+That mains node could not be dropped, although it had no task and no write ([L552](bugs/L552-home-of-laptop-job.md)). The rejected options were reasoned about, not built.
+
+| Option | Result |
+|---|---|
+| The home is a laptop again | A freeze then needs a laptop that has suspended unannounced (K14), which is the likelier fault. |
+| The home is a laptop, and a mains node has a copy for cuts | A second way to capture a job, and nothing answers for the job while the laptop sleeps. |
+| The hosts rebuild the job from their own state | They lack the output, the files' versions and the commands. |
+| **A host has a copy, which precedes every message of the home** | Chosen. The copy is that of a hand-over, so the standby continues as a new home does. |
+
+- Releases, step limits, acknowledgements of reports, output for readers and commits of the location wait for the copy. That adds a round trip to each, only for these jobs.
+- A standby that is silent for 2 s is removed by a commit, so a sleeping laptop delays no cut for longer.
+- The copy may lack a stop that a cut has saved with a new file version. So the new home stops the job once, and its release has a later version.
+- An assignment that only replaces processes keeps the standby, since a freeze makes one to close files. Any other removes it first: it may move pages or roll files back,
+  and two such assignments must not overlap on a host.
+
+## One start for a moved task
+
+A hand-over during a move lost the time of the last check of the program, so the new home assigned the tasks again, which replaced the starting processes. The hand-over now carries that time.

@@ -6,7 +6,6 @@ Testers and developers (all models) reproduced each of these, or found it in the
 
 | Area | What happens | Cause |
 |---|---|---|
-| Moves | A detach of a job's only host often starts the moved process twice. Deferring the start until after the hand-over ended that, but made `CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline` miss its deadline. | The job's new home lacks `launch_check_expiry_`, and assigns the tasks again. |
 
 ## Not diagnosed
 
@@ -15,10 +14,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Area | What was seen |
 |---|---|
 | Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
-| Overload | At a load average over 100, an alarm of 1 s that had failed was once reported as `unknown`, with the false reason that an earlier cut was running. By reading, only 12 ms separate the end of its seal from the request's timeout. |
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. A hang is not excluded. |
-| Alarm | On a loaded machine, an alarm of 12 s waited 8.8 s and interrupted a job whose steps take about 1 s. It rewrote 36 MiB on 4 nodes with 48 MiB each. Four more runs interrupted nothing. |
-| New hosts | `test_freeze_completes_without_a_new_host_that_has_run_no_step` failed in one of two whole runs: the freeze completed, but the generation was 2, so the cluster had been rolled back. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |

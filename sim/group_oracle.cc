@@ -1,6 +1,7 @@
 #include "sim/group_oracle.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/probe.h"
@@ -8,6 +9,46 @@
 #include "leader/request_gate.h"
 
 namespace floe::sim {
+
+void GroupOracle::RegionHistory::add_state(const Words& words) {
+  const uint64_t start = region.first_page * kPageSize;
+  Words state(words.lower_bound(start), words.lower_bound(start + region.size));
+  std::erase_if(state, [](const auto& word) { return word.second == 0; });
+  states.insert(std::move(state));
+}
+
+bool GroupOracle::RegionHistory::has_image(std::span<const std::byte> image) const {
+  Words state;
+  for (uint64_t offset = 0, value = 0; offset < image.size(); offset += sizeof(value)) {
+    std::memcpy(&value, &image[offset], sizeof(value));
+    if (value != 0) {
+      state[region.first_page * kPageSize + offset] = value;
+    }
+  }
+  return states.contains(state);
+}
+
+std::shared_ptr<const GroupOracle::RegionHistory> GroupOracle::watch_region(const wire::RegionT& region) {
+  auto history = std::make_shared<RegionHistory>(RegionHistory{.region = region});
+  histories_.push_back(history);
+  extend_histories(region.group);
+  return history;
+}
+
+GroupOracle::RegionHistory GroupOracle::get_saved_region(const wire::RegionT& region, CutId cut) const {
+  RegionHistory history{.region = region};
+  history.add_state(captures_.at(stop_points_.at(cut)).at(region.group).words);
+  return history;
+}
+
+void GroupOracle::extend_histories(const std::string& group) {
+  std::erase_if(histories_, std::mem_fn(&std::weak_ptr<RegionHistory>::expired));
+  for (const std::weak_ptr<RegionHistory>& watched : histories_) {
+    if (const std::shared_ptr<RegionHistory> history = watched.lock(); history->region.group == group) {
+      history->add_state(groups_[group].contents.words);
+    }
+  }
+}
 
 // A commit that no node has sealed is lost with its ensemble, so a record may be older than the previous one.
 void GroupOracle::handle_commit(const ClusterRecord& record) {
@@ -143,6 +184,7 @@ void GroupOracle::restore_group(const ClusterRecord& record, const std::string& 
   group.restored_cut = get_group(record, name).base_cut;
   group.involved_nodes.clear();
   group.are_all_nodes_involved = false;
+  extend_histories(name);
 }
 
 void GroupOracle::record_capture(Generation generation, Epoch epoch) {
@@ -178,6 +220,7 @@ void GroupOracle::check_access(NodeId node, const Participant& participant, cons
   }
   FLOE_CHECK(record_.mode != wire::Mode::kFrozen, "node {} stored while the space is frozen", node);
   contents.words[access.offset] = access.value;
+  extend_histories(name);
   contents.last_plain_store = is_plain ? ++plain_store_count_ : contents.last_plain_store;
   if (contents.position.store_count++ == 0 && record_.mode == wire::Mode::kRunning &&
       !get_group(record_, name).is_rolling_back) {
@@ -199,7 +242,7 @@ GroupOracle::Positions GroupOracle::get_positions() const {
   return positions;
 }
 
-void GroupOracle::check_cut_reply(const wire::CutRequestT& request, const Positions& start,
+void GroupOracle::check_cut_reply(const wire::CutRequestT& request, const Positions& start, bool is_delayed,
                                   const wire::CutReplyT& reply) {
   if (reply.outcome != wire::CutOutcome::kCompleted && reply.outcome != wire::CutOutcome::kPartial) {
     return;
@@ -213,7 +256,7 @@ void GroupOracle::check_cut_reply(const wire::CutRequestT& request, const Positi
     }
     const Position saved = capture[name].position;
     FLOE_CHECK(saved.generation > position.generation ||
-                   (saved.rollback_version == position.rollback_version && saved >= position),
+                   ((is_delayed || saved.rollback_version == position.rollback_version) && saved >= position),
                "cut {} lacks a store of group '{}' that preceded its request", reply.cut, name);
     Group& group = groups_[name];
     FLOE_CHECK(group.saved_cuts.contains(reply.cut), "cut {} has no part for group '{}'", reply.cut, name);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,16 @@ class GroupOracle {
     auto operator<=>(const Position&) const = default;
   };
   using Positions = std::map<std::string, Position>;
+  /// The contents that a region has had.
+  struct RegionHistory {
+    /// `words` are those of the region's group.
+    void add_state(const Words& words);
+    bool has_image(std::span<const std::byte> image) const;
+
+    wire::RegionT region;
+    /// Without the words that are 0.
+    std::set<Words> states;
+  };
 
   void handle_commit(const ClusterRecord& record);
   void record_capture(Generation generation, Epoch epoch);
@@ -40,8 +52,12 @@ class GroupOracle {
 
   /// Omits the groups that are rolling back.
   Positions get_positions() const;
-  /// `start` is from the time of the request.
-  void check_cut_reply(const wire::CutRequestT& request, const Positions& start, const wire::CutReplyT& reply);
+  /// `start` is from the time of the request. If it `is_delayed` by a paused node, a rollback may precede its arrival.
+  void check_cut_reply(const wire::CutRequestT& request, const Positions& start, bool is_delayed,
+                       const wire::CutReplyT& reply);
+  /// The result has the present contents, and gets all later ones for as long as it exists.
+  std::shared_ptr<const RegionHistory> watch_region(const wire::RegionT& region);
+  RegionHistory get_saved_region(const wire::RegionT& region, CutId cut) const;
   /// A request may take effect from now on, until `record_recovery`.
   void begin_restore(const wire::RestoreRequestT& request) { open_restores_.push_back(request); }
   void record_recovery() { open_restores_.clear(); }
@@ -66,6 +82,7 @@ class GroupOracle {
   };
   using StopPoint = std::pair<Generation, Epoch>;
 
+  void extend_histories(const std::string& group);
   void add_regions(const ClusterRecord& record);
   void check_new_cut(const ClusterRecord& record);
   void record_involved_nodes(const ClusterRecord& record, const std::string& name);
@@ -84,6 +101,7 @@ class GroupOracle {
   std::map<StopPoint, std::map<std::string, Contents>> captures_;
   std::map<CutId, StopPoint> stop_points_;
   std::vector<wire::RestoreRequestT> open_restores_;
+  std::vector<std::weak_ptr<RegionHistory>> histories_;
   uint64_t plain_store_count_ = 0;
 };
 

@@ -17,7 +17,7 @@ Future<wire::StepResult> count_step(SimulatedProcess& process, SimulatedTask& ta
 class IdleHostTest : public OutageTest {
  protected:
   /// Starts a job whose task i counts its steps in a page, and returns a node that joins with slow starts.
-  NodeId join_beside_job(Duration start_time) {
+  NodeId join_beside_job(Duration start_time, std::optional<NodeId> dead_node = std::nullopt) {
     step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
       return count_step(process, task, machine, first_page);
     };
@@ -26,6 +26,10 @@ class IdleHostTest : public OutageTest {
     request.task_count = 18;
     call<wire::JobSummaryT>(request);
     run_for(1s);
+    if (dead_node) {
+      cluster->cut_power(*dead_node);
+      run_for(3s);
+    }
     const NodeId joiner = cluster_operator->join(false, false);
     start_time_by_node[joiner] = start_time;
     EXPECT_TRUE(
@@ -63,6 +67,20 @@ TEST_P(JoiningHostTest, JoinerDiesBeforeItsFirstStep) {
     cluster->start(joiner);
   }
   expect_freeze_and_thaw();
+}
+
+TEST_F(IdleHostTest, ThawKeepsTheGenerationWithoutAJoinerThatTheFreezeLeftOut) {
+  battery_nodes = {kNode3};
+  // A silent reader postpones the view change that would make the joiner a home.
+  const NodeId joiner = join_beside_job(1h, kNode3);
+  run_for(1s);
+  cluster->cut_power(joiner);
+  expect_frozen(raise_alarm());
+  ASSERT_TRUE(contains_node(list_participants(cluster->get_record()), joiner));
+  run_for(kNodeTimeout);
+  wait_for(cluster_operator->thaw());
+  run_for(10s);
+  expect_more_steps();
 }
 
 TEST_F(IdleHostTest, JobGoesOnAfterTheTimeoutOfANewHost) {

@@ -24,11 +24,10 @@ void MpiJob::start() {
     return;
   }
   // A task that had to create its region could find the disks full.
-  const wire::OpenRegionRequestT region{.name = kMpiJobName, .size = (options_.rank_count + 1) * kPageSize};
-  const Result<wire::RegionT> created = cluster_.run(operator_.call<wire::RegionT>(region));
-  FLOE_CHECK(created, "creating the region of the MPI job: {}", created.error().message);
+  operator_.create_region(options_.group, kMpiJobName, (options_.rank_count + 1) * kPageSize);
   wire::RunJobRequestT request;
   request.name = kMpiJobName;
+  request.group = options_.group;
   request.task_count = options_.rank_count;
   request.is_restartable = request.is_balancing_disabled = true;
   request.replaces_processes = options_.exits_at_save;

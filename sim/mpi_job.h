@@ -15,6 +15,7 @@ struct MpiJobOptions {
   double invalid_save_probability = 0;
   /// Whether the ranks exit at each save, as on a signal.
   bool exits_at_save = false;
+  std::string group;
 };
 
 /// An MPI job, whose tasks treat their home as the agents of src/mpi do. Each rank keeps its step in private memory,
@@ -28,6 +29,7 @@ class MpiJob {
   MpiJob& operator=(const MpiJob&) = delete;
 
   void start();
+  void set_invalid_save_probability(double probability) { options_.invalid_save_probability = probability; }
   /// Makes `describe_stall` require further steps.
   void reset_progress() { step_count_ = 0; }
   /// Makes `describe_stall` require that the job is done, and check its file.

@@ -46,16 +46,24 @@ Future<Reply> Operator::call_by_deadline(NodeId node, Request request) {
   co_return std::move(reply);
 }
 
+wire::RegionT Operator::create_region(const std::string& group, const std::string& name, uint64_t size) {
+  const Result<Connection> connection = cluster_.run(cluster_.attach(cluster_.get_record().leader, group));
+  FLOE_CHECK(connection, "attaching failed: {}", connection.error().message);
+  const Result<wire::RegionT> region =
+      cluster_.run(cluster_.call<wire::RegionT>(*connection, wire::OpenRegionRequestT{.name = name, .size = size}));
+  FLOE_CHECK(region, "creating region {} failed: {}", name, region.error().message);
+  cluster_.close(*connection);
+  return *region;
+}
+
 Future<wire::CutReplyT> Operator::save_cut(wire::CutRequestT request) {
   const NodeId node = draw_node();
   spdlog::info("sim: requesting {} on node {}, with deadline {:.3f}, alarm {} and groups [{}]",
                EnumNameCutKind(request.kind), node, request.deadline_seconds, request.is_alarm,
                fmt::join(format_groups(request.groups), ","));
   const Instant start = cluster_.get_memory_oracle().get_instant(cluster_.get_machine(node).mapping.get_generation());
-  // A paused node gets the request only when it resumes.
-  const GroupOracle::Positions positions = cluster_.get_machine(node).clock.is_paused()
-                                               ? GroupOracle::Positions()
-                                               : cluster_.get_group_oracle().get_positions();
+  const GroupOracle::Positions positions = cluster_.get_group_oracle().get_positions();
+  const bool is_delayed = cluster_.get_machine(node).clock.is_paused();
   const auto open_request = cluster_.get_boundary_oracle().record_request(request, cluster_.get_node_options(node));
   const Result<wire::CutReplyT> reply = co_await call_by_deadline<wire::CutReplyT>(node, request).as_result();
   if (!reply) {
@@ -63,7 +71,7 @@ Future<wire::CutReplyT> Operator::save_cut(wire::CutRequestT request) {
     co_return reply;
   }
   spdlog::info("sim: cut {} is {} {}", reply->cut, EnumNameCutOutcome(reply->outcome), reply->reason);
-  cluster_.has_groups() ? cluster_.get_group_oracle().check_cut_reply(request, positions, *reply)
+  cluster_.has_groups() ? cluster_.get_group_oracle().check_cut_reply(request, positions, is_delayed, *reply)
                         : cuts_.check_cut_reply(request.kind, start, *reply);
   if (reply->outcome == wire::CutOutcome::kFailed) {
     count_probe<"sim.cut_failed">();
@@ -133,7 +141,7 @@ Future<> Operator::export_region(wire::RegionT region, CutId cut) {
   const Connection connection = cluster_.connect(draw_node());
   spdlog::info("sim: exporting cut {} on node {}", cut, connection.node);
   ++open_command_count_;
-  if (cut == kNoCut) {
+  if (cut == kNoCut && !cluster_.has_groups()) {  // The regions of groups have too few resident pages.
     co_await read_watched_region(connection, region).as_result();
   }
   const Result<> result = co_await read_export(connection, std::move(region), cut).as_result();
@@ -176,9 +184,15 @@ Future<> Operator::read_export(Connection connection, wire::RegionT region, CutI
     co_return make_error(ErrorCode::kUnavailable, "node {} is not serving", connection.node);
   }
   Instant first = memory.get_instant(connection.generation);
+  const auto live_history = cluster_.get_group_oracle().watch_region(region);
   const wire::OpenExportRequestT open_request{.region = region.name, .cut = cut};
   co_await cluster_.call<wire::OpenExportReplyT>(connection, open_request);
-  first = cut == kNoCut ? first : cuts_.get_cut_instant(cut);
+  GroupOracle::RegionHistory history = *live_history;
+  if (cut != kNoCut && cluster_.has_groups()) {
+    history = cluster_.get_group_oracle().get_saved_region(region, cut);
+  } else if (cut != kNoCut) {
+    first = cuts_.get_cut_instant(cut);
+  }
   const Version last = cut == kNoCut ? memory.get_instant(first.generation).version : first.version;
   const Buffer image = Buffer::allocate(region.size);
   for (uint64_t offset = 0; offset < region.size; offset += wire::kMaxTransferSize) {
@@ -192,7 +206,9 @@ Future<> Operator::read_export(Connection connection, wire::RegionT region, CutI
     const Buffer part = co_await bytes;
     std::ranges::copy(part.span(), image.data() + offset);
   }
-  FLOE_CHECK(memory.matches_one_instant(region.first_page * kPageSize, image.span(), first, last),
+  FLOE_CHECK(cluster_.has_groups()
+                 ? history.has_image(image.span())
+                 : memory.matches_one_instant(region.first_page * kPageSize, image.span(), first, last),
              "the export of cut {} matches no version from {} to {}", cut, first.version, last);
   count_probe<"sim.export_verified">();
   co_return Ok{};

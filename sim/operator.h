@@ -17,6 +17,8 @@ class Operator : public AsyncScope {
   /// Sends all later commands to `node`, or to random nodes for kNone.
   void set_entry_node(NodeId node) { entry_node_ = node; }
 
+  /// Runs the simulation until the region exists, and aborts on a failure.
+  wire::RegionT create_region(const std::string& group, const std::string& name, uint64_t size);
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
   Future<> thaw();
   Future<wire::RestoreReplyT> restore(wire::RestoreRequestT request = {});

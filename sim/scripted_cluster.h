@@ -172,6 +172,7 @@ class ScriptedCluster : public testing::Test {
   bool has_ring_neighbors = false;
   /// How long a task's process runs before it connects.
   std::map<NodeId, Duration> start_time_by_node;
+  size_t process_start_count = 0;
   NodeId last_exit_node = NodeId::kNone;
   std::optional<CheckedCluster> cluster;
   std::optional<Operator> cluster_operator;
@@ -179,6 +180,7 @@ class ScriptedCluster : public testing::Test {
 
  private:
   static Future<int> run_program(SimulatedProcess& process, SimulatedMachine& machine, ScriptedCluster& test) {
+    ++test.process_start_count;
     if (test.start_time_by_node.contains(machine.id)) {
       co_await sleep_for(machine.clock, test.start_time_by_node.at(machine.id));
     }

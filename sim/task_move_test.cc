@@ -157,6 +157,23 @@ TEST_P(TaskMoveTest, AlarmDuringALongStreamFindsTheJobAtABoundary) {
   time_steps(2);
 }
 
+TEST_P(TaskMoveTest, TaskStartsOnceAlthoughItsJobGetsANewHomeMeanwhile) {
+  std::map<NodeId, uint64_t> step_count_by_node;
+  step = [&](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    ++step_count_by_node[machine.id];
+    return sleep_through_step(machine, 50ms);
+  };
+  start_cluster();
+  run_job({kNode3});
+  run_for(1s);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    start_time_by_node[node] = 1s;
+  }
+  expect_detached(cluster_operator->detach({.nodes = {kNode3}}));
+  ASSERT_TRUE(wait_until([&] { return step_count_by_node.size() == 2; }));
+  EXPECT_EQ(process_start_count, 2);
+}
+
 TEST_P(TaskMoveTest, CleanPagesOfAStreamDoNotDelayADetachPastItsDeadline) {
   constexpr NodeId kLaptop{6};
   constexpr uint64_t kPageCount = 30'000;

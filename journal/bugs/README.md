@@ -233,6 +233,9 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L400](L400-checkpoint-changes-files.md) | A checkpoint without a fault erased or split a task's file | fixed |
 | [L410](L410-restore-undoes-other-writer.md) | A restore undid another program's write in place | fixed |
 | [L480](L480-unlogged-truncation-and-rename.md) | A restore missed a truncation through /dev/fd, and renames to unlogged paths | fixed |
+| [L550](L550-early-flush-slows-step.md) | A freeze slowed the step that it waited for, and then interrupted the job | fixed |
+| [L552](L552-home-of-laptop-job.md) | The death of an idle mains node failed the freeze, if it was the home of a job on laptops | partly fixed |
+| [L554](L554-two-nodes-with-one-link.md) | Two nodes that each reached only one other node stalled a drop and an alarm's freeze | fixed |
 | [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
 | [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
 | [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
@@ -248,6 +251,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W388](W388-stress-on-the-air.md) | floe-ocean reversed the gyres for a stress on the air | fixed |
 | [W398](W398-overdue-checkpoint-not-reported.md) | The status omitted an overdue checkpoint | fixed |
 | [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
+| [W551](W551-mpi-move-after-failed-save.md) | An MPI job on one node moved without a save, and repeated its records | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -366,6 +370,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
 | [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | fixed |
 | [H450](H450-connect-to-dead-process.md) | `floe_connect` waited for ever for a killed node that a debugger held | fixed |
+| [H553](H553-thaw-restores-for-idle-host.md) | A thaw restored the freeze, because a new host had died before its first step | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |

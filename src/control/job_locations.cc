@@ -29,6 +29,18 @@ const wire::JobSummaryT* find_base_cut_job(const ClusterRecord& record, const st
   return found == cut->jobs.end() ? nullptr : found->get();
 }
 
+bool can_replace_home(const wire::JobLocationT& location) {
+  return location.standby != NodeId::kNone && location.standby != location.home;
+}
+
+bool is_needed_by_job(const ClusterRecord& record, const wire::JobLocationT& location, NodeId node) {
+  if (location.home != node) {
+    return contains_node(location.hosts, node) && !contains_node(location.idle_hosts, node);
+  }
+  return !can_replace_home(location) &&
+         (!location.hosts.empty() || is_after_base_cut(record, location.group, location.change_epoch));
+}
+
 wire::JobLocationT& find_or_add_location(ClusterRecord& record, const std::string& name) {
   auto found = find_lower_bound(record.job_locations, name);
   if (found == record.job_locations.end() || (*found)->name != name) {
@@ -61,6 +73,11 @@ bool is_used_by_jobs(const ClusterRecord& record, NodeId node) {
   });
 }
 
+bool holds_job_progress(const ClusterRecord& record, NodeId node) {
+  return std::ranges::any_of(record.job_locations,
+                             [&](const auto& location) { return is_needed_by_job(record, *location, node); });
+}
+
 std::vector<std::string> list_changed_groups(const ClusterRecord& record, const std::vector<NodeId>& nodes) {
   std::set<std::string> groups;
   for (const NodeId node : nodes) {
@@ -70,9 +87,7 @@ std::vector<std::string> list_changed_groups(const ClusterRecord& record, const 
       }
     }
     for (const auto& location : record.job_locations) {
-      if (location->home == node
-              ? !location->hosts.empty() || is_after_base_cut(record, location->group, location->change_epoch)
-              : contains_node(location->hosts, node) && !contains_node(location->idle_hosts, node)) {
+      if (is_needed_by_job(record, *location, node)) {
         groups.insert(location->group);
       }
     }
@@ -124,6 +139,7 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
   location.home = request.home;
   location.hosts = request.hosts;
   location.idle_hosts = request.idle_hosts;
+  location.standby = request.standby;
   location.job_id = request.job_id;
   location.task_count = request.task_count;
   location.group = find_or_add_group(record, request.group).name;
@@ -170,6 +186,12 @@ void remove_lost_hosts(ClusterRecord& record, const std::vector<NodeId>& lost_no
 }
 
 void orphan_jobs(ClusterRecord& record, const std::vector<NodeId>& lost_nodes, std::vector<NodeId> homes) {
+  for (const auto& location : record.job_locations) {
+    if (contains_node(lost_nodes, location->home) && can_replace_home(*location)) {
+      location->version = record.version + 1;
+      location->home = location->standby;
+    }
+  }
   // The creation of a job that is neither in the base cut nor recorded as changed has not been acknowledged.
   std::erase_if(record.job_locations, [&](const auto& location) {
     return contains_node(lost_nodes, location->home) &&
@@ -199,6 +221,7 @@ std::vector<std::string> list_orphaned_jobs(const ClusterRecord& record, const s
 void clear_orphaned_jobs(ClusterRecord& record) {
   for (const auto& location : record.job_locations) {
     location->is_orphaned = false;
+    location->standby = can_replace_home(*location) ? location->standby : NodeId::kNone;
   }
 }
 

@@ -11,8 +11,10 @@ const wire::JobLocationT* find_job_location(const ClusterRecord& record, std::st
 std::vector<NodeId> list_job_homes(const ClusterRecord& record, const GroupScope& groups = {});
 /// Whether `node` is a host or the home of any job.
 bool is_used_by_jobs(const ClusterRecord& record, NodeId node);
-/// The groups whose base cuts lack pages of `nodes`, or the progress of a job of which one is the home, or a host
-/// that is not idle. The nodes cannot be dropped without a rollback of these groups.
+/// Whether `node` has progress of a job that the base cut lacks, as its home or as a host that is not idle.
+bool holds_job_progress(const ClusterRecord& record, NodeId node);
+/// The groups whose base cuts lack pages of `nodes`, or such progress. The nodes cannot be dropped without a rollback
+/// of these groups.
 std::vector<std::string> list_changed_groups(const ClusterRecord& record, const std::vector<NodeId>& nodes);
 
 /// Fails with kConflict unless a new job of `group` may take `name`, which no restore gives to another group's job.
@@ -28,8 +30,8 @@ void reset_job_locations(ClusterRecord& record, const GroupScope& groups, std::v
 
 /// Removes `lost_nodes`, none of which has job progress, from the hosts of every job.
 void remove_lost_hosts(ClusterRecord& record, const std::vector<NodeId>& lost_nodes);
-/// Gives each job whose home is one of `lost_nodes`, none of which has job progress, one of `homes`. The job is
-/// *orphaned* until its new home has loaded it from the base cut. It is idempotent.
+/// Gives each job whose home is one of `lost_nodes`, none of which has job progress, its standby as its home. Without
+/// one it gets one of `homes`, and is *orphaned* until its new home has loaded it from the base cut. It is idempotent.
 void orphan_jobs(ClusterRecord& record, const std::vector<NodeId>& lost_nodes, std::vector<NodeId> homes);
 std::vector<std::string> list_orphaned_jobs(const ClusterRecord& record, const std::string& group);
 void clear_orphaned_jobs(ClusterRecord& record);

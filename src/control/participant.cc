@@ -460,9 +460,11 @@ const wire::JobLocationT* Participant::find_job_location(const std::string& name
 
 Future<> Participant::record_job_location(wire::RecordJobLocationRequestT request) {
   while (true) {
+    ++open_location_request_count_;
     const Result<wire::RecordJobLocationReplyT> reply =
         co_await messenger_.call<wire::RecordJobLocationReplyT>(replica_.get_leader(), request, kAnswerTimeout)
             .as_result();
+    --open_location_request_count_;
     if (reply) {
       co_await replica_.refresh();
       co_return reply->is_refused
@@ -474,8 +476,8 @@ Future<> Participant::record_job_location(wire::RecordJobLocationRequestT reques
 }
 
 // A battery node is a home only if no mains node is active, since a cut can do without a silent one that is no home. A
-// leaving mains node stays the home until its tasks have moved. A home cannot be dropped while its job runs, so a job
-// whose hosts are all on batteries prefers a node that already cannot.
+// leaving mains node stays the home until its tasks have moved. A home cannot be dropped while its job has no standby,
+// so a job whose hosts are all on batteries prefers a node that already cannot, or that has such a job.
 std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>& hosts) const {
   const ClusterRecord& record = replica_.get_record();
   const auto select_hosts = [&](const std::vector<NodeId>& nodes) {
@@ -487,8 +489,12 @@ std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>&
   const std::vector<NodeId> mains_hosts = select_hosts(mains_nodes);
   std::vector<NodeId> needed_nodes;
   if (!hosts.empty() && mains_hosts.empty()) {
-    std::ranges::copy_if(mains_nodes, std::back_inserter(needed_nodes),
-                         [&](NodeId node) { return !list_changed_groups(record, {node}).empty(); });
+    std::ranges::copy_if(mains_nodes, std::back_inserter(needed_nodes), [&](NodeId node) {
+      return !list_changed_groups(record, {node}).empty() ||
+             std::ranges::any_of(record.job_locations, [node](const auto& location) {
+               return location->home == node && !location->hosts.empty();
+             });
+    });
   }
   const std::vector<NodeId> own_host = options_.is_battery ? std::vector<NodeId>() : select_hosts({options_.id});
   for (std::vector<NodeId> nodes : {mains_hosts, own_host, needed_nodes, mains_nodes}) {

@@ -34,6 +34,8 @@ class Participant : public AsyncScope, private JobCluster {
   JobService& get_jobs() { return jobs_; }
   const LocalGroups& get_groups() const { return groups_; }
   WriteRecorder& get_write_recorder() { return write_recorder_; }
+  /// Whether the record may yet make this node one that a job needs, at its own request.
+  bool is_recording_job_location() const { return open_location_request_count_ > 0; }
 
   void handle_record_change();
   Result<> attach_client(ClientId client, const wire::AttachRequestT& request);
@@ -134,6 +136,7 @@ class Participant : public AsyncScope, private JobCluster {
   AsyncMutex file_recording_mutex_;
   Timer file_recording_timer_{clock_};
   std::vector<std::string> recorded_unsynced_files_;
+  size_t open_location_request_count_ = 0;
   bool is_halting_ = false;
   bool is_suspend_imminent_ = false;
   bool is_measuring_link_ = false;

@@ -74,7 +74,10 @@ bool JobService::end_group(const std::string& group) {
   return host_->end_group(group) || has_jobs;
 }
 
-void JobService::handle_cluster_change() { home_->handle_cluster_change(); }
+void JobService::handle_cluster_change() {
+  home_->discard_job_copies([this](uint64_t job_id) { return find_job_group(job_id).has_value(); });
+  home_->handle_cluster_change();
+}
 
 Future<> JobService::wait_for_hand_overs() { return home_->wait_for_hand_overs(); }
 

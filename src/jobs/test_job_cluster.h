@@ -28,7 +28,8 @@ class TestJobCluster : public JobCluster {
                                  .home = request.home,
                                  .hosts = request.hosts,
                                  .job_id = request.job_id,
-                                 .idle_hosts = request.idle_hosts};
+                                 .idle_hosts = request.idle_hosts,
+                                 .standby = request.standby};
     }
     return Ok{};
   }

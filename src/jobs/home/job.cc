@@ -54,6 +54,9 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
   if (runtime_.age_seconds >= 0) {
     creation_time_ = clock_.now() - from_seconds(runtime_.age_seconds);
   }
+  if (const double seconds = std::exchange(runtime_.launch_check_seconds, -1); seconds >= 0) {
+    launch_check_expiry_ = clock_.now() + from_seconds(std::min(seconds, to_seconds(kLaunchCheckLifetime)));
+  }
   for (const wire::HostRecord& host : std::exchange(runtime_.hosts, {})) {
     hosts_[host.node()] = host.last_report_sequence();
   }
@@ -76,6 +79,7 @@ void Job::record_done_task(uint32_t task_index) {
 
 void Job::advance_job() {
   notify_if_output_unblocked();
+  standby_.handle_job_change();
   if (is_awaiting_program() && !is_polling_program_) {
     wait_for_program().detach();
   }
@@ -109,7 +113,7 @@ bool Job::can_save_as_unstarted() const {
 
 bool Job::must_stop() const {
   return home_.is_holding_job(*record_.request) || runtime_.is_pause_requested || runtime_.is_rebalance_requested ||
-         get_stop_outcome() != wire::SaveOutcome::kNone ||
+         runtime_.is_stop_requested || get_stop_outcome() != wire::SaveOutcome::kNone ||
          (record_.request->replaces_processes && record_.step_index > release_step_index_);
 }
 
@@ -136,7 +140,8 @@ void Job::advance_running_job() {
     }
   }
   // An MPI job ends its step only when it is asked to yield.
-  const bool must_move = runtime_.is_rebalance_requested || (record_.saves && runtime_.is_pause_requested);
+  const bool must_move =
+      runtime_.is_rebalance_requested || runtime_.is_stop_requested || (record_.saves && runtime_.is_pause_requested);
   if (home_.is_holding_job(*record_.request) || (must_move && !save_retry_timer_.is_pending())) {
     step_timer_.record_stop_request(clock_.now());
     yield_schedule_.start_schedule();
@@ -151,6 +156,7 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  runtime_.is_stop_requested = false;
   if (record_.request->replaces_processes) {  // Each assignment of such a job ends its processes.
     runtime_.needs_launch = true;
     launch_check_expiry_.reset();
@@ -176,6 +182,7 @@ Future<> Job::run_cut_callbacks(bool must_start) {
   if (must_start) {
     callback_timer_.start(kCutCallbackTimeout, handle_change);
   }
+  co_await standby_.wait_for_effect();
   const wire::RunCutCallbacksRequestT request{.job_id = record_.id, .must_start = must_start};
   std::vector<Future<>> replies;
   for (const NodeId host : get_hosts()) {
@@ -332,10 +339,10 @@ void Job::resume_job(bool must_accept_program) {
   advance_job();
 }
 
-void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
+Future<> Job::handle_report(NodeId host, const wire::TaskReportT& report) {
   const auto found = hosts_.find(host);
   if (found == hosts_.end() || report.sequence <= found->second) {
-    return;
+    return acknowledge_report();
   }
   found->second = report.sequence;
   for (const auto& event : report.events) {
@@ -348,6 +355,12 @@ void Job::handle_report(NodeId host, const wire::TaskReportT& report) {
   }
   home_.changed.notify_all();
   advance_job();
+  return acknowledge_report();
+}
+
+Future<> Job::acknowledge_report() {
+  co_await standby_.wait_for_effect();
+  co_return co_await wait_for_reader();
 }
 
 void Job::handle_event(const wire::TaskEventT& event) {
@@ -472,6 +485,16 @@ wire::JobRecordT Job::capture_record(size_t max_output_size) const {
 wire::AdoptJobRequestT Job::export_job(uint64_t output_offset) {
   FLOE_CHECK(can_export());
   yield_schedule_.cancel_schedule();
+  wire::AdoptJobRequestT request = copy_job(output_offset);
+  // Another assignment would replace the processes that are starting.
+  if (is_starting_tasks_ || launch_check_expiry_) {
+    request.runtime->launch_check_seconds =
+        to_seconds(is_starting_tasks_ ? kLaunchCheckLifetime : *launch_check_expiry_ - clock_.now());
+  }
+  return request;
+}
+
+wire::AdoptJobRequestT Job::copy_job(uint64_t output_offset) const {
   wire::AdoptJobRequestT request;
   request.record = std::make_unique<wire::JobRecordT>(copy_record(OutputLog::kMaxSpoolSize, output_offset));
   request.runtime = std::make_unique<wire::JobRuntimeT>(runtime_);

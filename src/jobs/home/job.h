@@ -8,6 +8,7 @@
 #include "base/async_mutex.h"
 #include "base/async_select.h"
 #include "env/task_file_log.h"
+#include "jobs/home/standby_link.h"
 #include "jobs/job_cluster.h"
 #include "jobs/placement/job_placer.h"
 #include "jobs/record/append_file_record.h"
@@ -54,6 +55,8 @@ struct HomeState {
 class Job : public AsyncScope {
  public:
   static constexpr Duration kReaderHeartbeatInterval = 1s;
+  /// Longer than the hold of an ordinary checkpoint, so that frequent checkpoints cannot postpone a launch for ever.
+  static constexpr Duration kLaunchCheckLifetime = 5s;
 
   /// `record` is valid. The job does nothing until `advance_job`.
   Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeState& home, wire::JobRecordT record,
@@ -61,6 +64,8 @@ class Job : public AsyncScope {
 
   const wire::JobRecordT& get_record() const { return record_; }
   const OutputLog& get_output() const { return output_; }
+  /// The end of the output that readers may get.
+  uint64_t get_readable_output_end() const { return std::min(output_.get_end_offset(), standby_.get_output_limit()); }
   /// Whether a cut can save the job as it is.
   bool is_stopped() const {
     return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_close_files();
@@ -115,13 +120,12 @@ class Job : public AsyncScope {
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
   void handle_progress(NodeId host, wire::ProgressReportT report);
-  void handle_report(NodeId host, const wire::TaskReportT& report);
+  /// Completes once `report` may be acknowledged.
+  Future<> handle_report(NodeId host, const wire::TaskReportT& report);
 
   /// Records that the attached reader is connected, and has consumed the output before `cursor`.
   void advance_reader(uint64_t cursor);
   void set_reader_connected(bool is_connected);
-  /// Completes once the tasks need not wait for the attached reader. The reply to a TaskReport waits for this.
-  Future<> wait_for_reader();
 
   /// Records the sizes of the append-only files for the `capture_record` that follows. Never fails.
   Future<> measure_files(Duration timeout);
@@ -149,14 +153,16 @@ class Job : public AsyncScope {
   bool is_hand_over_expected() const;
   /// Each failure selects another of the best homes.
   void set_failed_hand_over_count(uint32_t count);
-  bool can_export() const { return !is_assigning() && draining_hosts_.empty(); }
+  bool can_export() const { return !is_assigning() && draining_hosts_.empty() && !standby_.is_active(); }
   /// Returns the request that makes `home` the job's home, unless its location changes first.
-  wire::RecordJobLocationRequestT make_location_request(NodeId home) const;
+  wire::RecordJobLocationRequestT make_location_request(NodeId home);
   /// Returns the job for its next home. Requires `can_export()`. The caller then destroys this object.
   wire::AdoptJobRequestT export_job(uint64_t output_offset);
   OutputLog take_output() { return std::move(output_); }
   /// Makes the hosts report to this home, and bypass the finished hosts.
   void redirect_hosts();
+  /// Sends the last release again. A host that has it ignores it.
+  void repeat_last_release();
 
  private:
   enum class LimitState : uint8_t {
@@ -184,9 +190,11 @@ class Job : public AsyncScope {
   Future<> finish_job();
   /// Whether a stopped job must wait for its starting processes or its cut callbacks before its next action.
   bool is_awaiting_processes() const;
+  Future<> acknowledge_report();
   void handle_event(const wire::TaskEventT& event);
   bool has_task_with(wire::TaskProgress progress) const;
   wire::JobRecordT copy_record(size_t max_output_size, uint64_t output_offset = 0) const;
+  wire::AdoptJobRequestT copy_job(uint64_t output_offset) const;
 
   // job_location.cc: the job's entry in the cluster record.
   /// The hosts that the cluster record must name.
@@ -232,9 +240,26 @@ class Job : public AsyncScope {
   /// Removes the ascending `hosts` from the present round, and from all later ones.
   void bypass_finished_hosts(const std::vector<NodeId>& hosts);
 
+  // job_standby.cc: the copy on a host.
+  StandbyLink::Hooks make_standby_hooks();
+  bool can_take_over(NodeId host) const;
+  NodeId select_standby() const;
+  Future<> record_standby();
+  wire::StoreJobCopyRequestT copy_for_standby(uint64_t output_offset) const;
+  template <typename Message>
+  void send_to_host(NodeId host, const Message& message) {
+    if (standby_.is_active()) {
+      standby_.run_effect([this, host, message] { messenger_.send(host, message); });
+    } else {
+      messenger_.send(host, message);
+    }
+  }
+
   // job_reader.cc: backpressure from the attached reader.
   bool is_output_blocked() const;
   void notify_if_output_unblocked();
+  /// Completes once the tasks need not wait for the attached reader.
+  Future<> wait_for_reader();
 
   // job_allocation.cc: jobs under a batch scheduler.
   /// Pauses such a job unless its attached reader returns soon.
@@ -372,6 +397,8 @@ class Job : public AsyncScope {
   /// Whether `place_job` waits for the survey that precedes an assignment, or `activate_hosts` runs.
   bool is_placing_ = false;
   bool is_assigning_ = false;
+  /// That assignment changes no host and no file, so another home can begin it again.
+  bool is_assignment_repeatable_ = false;
   uint64_t assignment_count_ = 0;
   /// Until then the processes may start without another `prepare_launch`. A freeze resets it.
   std::optional<TimePoint> launch_check_expiry_;
@@ -449,6 +476,7 @@ class Job : public AsyncScope {
   StepWindow step_window_;
   LimitState limit_state_ = LimitState::kUnsent;
   uint64_t step_limit_ = 0;
+  StandbyLink standby_{messenger_, clock_, make_standby_hooks()};
 };
 
 }  // namespace floe

@@ -16,8 +16,6 @@ namespace {
 
 /// The placements that one move tries before the job pauses.
 constexpr uint32_t kMaxPlacementCount = 3;
-/// Longer than the hold of an ordinary checkpoint, so that frequent checkpoints cannot postpone a launch for ever.
-constexpr Duration kLaunchCheckLifetime = 5s;
 /// How long a cut, a pause or another move waits for the new processes of a move.
 constexpr Duration kStartWaitTimeout = 3s;
 /// The old host replies within a second.
@@ -26,6 +24,11 @@ constexpr Duration kStreamReplyTimeout = 3s;
 /// Returns the time after which a new process that has not called floe_run_task counts as failed.
 Duration get_start_timeout(const wire::JobRecordT& record) {
   return 1min + from_seconds(4 * std::min(to_seconds(24h), record.startup_seconds));
+}
+
+bool must_restore_files(const wire::JobRecordT& record) {
+  return record.must_roll_back_files ||
+         std::ranges::any_of(record.append_files, &wire::AppendFileRecordT::must_truncate);
 }
 
 using Assignments = absl::btree_map<NodeId, wire::AssignTasksRequestT>;
@@ -132,8 +135,7 @@ std::vector<NodeId> Job::list_planned_hosts() const {
 Future<bool> Job::record_planned_hosts() {
   const std::vector<NodeId> hosts = list_planned_hosts();
   // A dropped node that went on restoring files would remove the records of later steps.
-  const bool must_activate = record_.must_roll_back_files ||
-                             std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::must_truncate);
+  const bool must_activate = must_restore_files(record_);
   const Result<> result = co_await record_hosts(hosts, must_activate).as_result();
   if (result && !is_ending() && std::ranges::includes(hosts, list_planned_hosts())) {
     if (must_activate) {
@@ -195,6 +197,8 @@ Future<> Job::place_job() {
 
 Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   is_assigning_ = true;
+  is_assignment_repeatable_ = list_task_hosts(wire::TaskProgress::kFinishedStep) == get_hosts() &&
+                              !has_unhosted_task() && !must_restore_files(record_);
   ++assignment_count_;
   is_starting_tasks_ = false;
   start_timer_.cancel();
@@ -204,6 +208,10 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   }
   notify_if_output_unblocked();
   const AsyncMutex::Lock lock = co_await host_mutex_.lock();
+  // A job that begins to end during a wait gets an assignment that cannot be repeated.
+  for (std::optional<bool> was_ending; std::exchange(was_ending, is_ending()) != is_ending();) {
+    co_await standby_.wait_for_effect();
+  }
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
   for (const NodeId host : new_hosts) {

@@ -33,22 +33,22 @@ void Job::release_round(bool is_collective, std::span<const wire::NeighborEdge> 
   for (const NodeId child : std::views::reverse(children_)) {
     release.move_targets = select_move_targets(move_targets, child, last_host_by_child_.at(child));
     release.neighbor_edges = select_neighbor_edges(neighbor_edges, child, last_host_by_child_.at(child));
-    messenger_.send(child, release);
+    send_to_host(child, release);
   }
-  runtime_.relayed_release.reset();
-  if (children_.size() < hosts_.size()) {
+  runtime_.last_release.reset();
+  if (children_.size() < hosts_.size() || !hosts_.contains(messenger_.get_self())) {
     release.move_targets.clear();
     release.neighbor_edges.assign(neighbor_edges.begin(), neighbor_edges.end());
-    runtime_.relayed_release = std::make_unique<wire::BarrierReleaseT>(std::move(release));
+    runtime_.last_release = std::make_unique<wire::BarrierReleaseT>(std::move(release));
   }
   start_round();
 }
 
 void Job::repeat_relayed_release(NodeId host) {
-  if (runtime_.relayed_release && !runtime_.is_stopped) {
-    wire::BarrierReleaseT release = *runtime_.relayed_release;
-    release.neighbor_edges = select_neighbor_edges(runtime_.relayed_release->neighbor_edges, host, host);
-    messenger_.send(host, release);
+  if (runtime_.last_release && !runtime_.is_stopped) {
+    wire::BarrierReleaseT release = *runtime_.last_release;
+    release.neighbor_edges = select_neighbor_edges(runtime_.last_release->neighbor_edges, host, host);
+    send_to_host(host, release);
   }
 }
 

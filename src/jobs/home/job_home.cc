@@ -45,6 +45,10 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       [this](NodeId /*sender*/, auto request) { return adopt_job(std::move(request)); });
   messenger_.serve<wire::HandOverJobRequestT>(
       [this](NodeId previous_home, auto request) { return take_over_job(previous_home, std::move(request)); });
+  messenger_.serve<wire::StoreJobCopyRequestT>(
+      [this](NodeId home, auto request) -> Future<> { return store_job_copy(home, std::move(request)); });
+  messenger_.serve<wire::ResumeJobCopiesRequestT>(
+      [this](NodeId /*leader*/, const auto& request) -> Future<> { return resume_job_copies(request.names); });
   messenger_.serve<wire::StoreRestoredFilesRequestT>([this](NodeId /*home*/, const auto& request) -> Future<> {
     restored_files_[request.job_id] = request;
     return Ok{};
@@ -62,8 +66,7 @@ JobHome::JobHome(wire::Router& router, JobCluster& cluster, Generation generatio
       return make_error(ErrorCode::kUnavailable, "node {} is not the home of job {}", messenger_.get_self(),
                         report.job_id);
     }
-    job->handle_report(host, report);
-    return job->wait_for_reader();
+    return job->handle_report(host, report);
   });
   messenger_.receive<wire::ReaderHeartbeatT>([this](NodeId /*sender*/, const auto& message) {
     if (Job* job = find_job_by_id(message.job_id)) {

@@ -49,8 +49,17 @@ class JobHome : public AsyncScope {
   Future<> wait_for_departure(uint64_t job_id);
 
   void handle_arrival(NodeId host, wire::BarrierArrivalT arrival);
+  /// Discards this node's copies, as a standby, of the jobs of which it is no longer a host.
+  void discard_job_copies(Function<bool(uint64_t job_id)> is_hosted);
 
  private:
+  struct JobCopy {
+    /// The `location_version` and the `sequence` of its request.
+    std::pair<uint64_t, uint64_t> version;
+    wire::AdoptJobRequestT job;
+    OutputLog output;
+  };
+
   // job_home_requests.cc: the requests of users.
   Future<wire::JobSummaryT> create_job(wire::CreateJobRequestT request);
   /// Returns the summary of `job` once its change is recorded, or kDisconnected if the job leaves this home first.
@@ -81,6 +90,10 @@ class JobHome : public AsyncScope {
   /// Erases a finished job and its location.
   Future<> remove_job(std::string name);
 
+  // job_standby.cc: this node as a standby.
+  Result<> store_job_copy(NodeId home, wire::StoreJobCopyRequestT request);
+  Result<> resume_job_copies(const std::vector<std::string>& names);
+
   bool is_recorded_home(const std::string& name) const;
   /// Whether the group of the job has been rolled back since `record` was created or restored.
   bool is_rolled_back(const wire::JobRecordT& record) const;
@@ -102,6 +115,8 @@ class JobHome : public AsyncScope {
   /// By job id, for the jobs of every home.
   absl::btree_map<uint64_t, wire::StoreRestoredFilesRequestT> restored_files_;
   std::vector<wire::StoreStopSizesRequestT> stop_sizes_;
+  /// By job id.
+  std::map<uint64_t, JobCopy> job_copies_;
   StagedOutputs staged_outputs_{clock_};
   /// The jobs for which `move_job` runs.
   absl::btree_set<std::string> moving_names_;

@@ -297,14 +297,14 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
     if (std::exchange(request.is_attached, false) && request.job_id == job->get_record().id) {
       job->advance_reader(request.cursor);
     }
-    const bool has_output = request.include_output && request.cursor < output.get_end_offset();
+    const bool has_output = request.include_output && request.cursor < job->get_readable_output_end();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
       wire::WatchJobReplyT reply;
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_for_user(job->get_record()));
       reply.next_cursor = request.cursor;
       reply.restores = restores;
       if (has_output) {
-        output.read_output(request.cursor, reply);
+        output.read_output(request.cursor, reply, job->get_readable_output_end());
       }
       co_return reply;
     }

@@ -152,6 +152,7 @@ Future<> Job::release_finished_hosts() {
   }
   draining_hosts_ = hosts;
   bypass_finished_hosts(hosts);
+  co_await standby_.wait_for_effect();
   wire::AssignTasksRequestT removal;
   removal.job_id = record_.id;
   removal.group = record_.request->group;

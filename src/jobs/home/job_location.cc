@@ -24,7 +24,7 @@ std::vector<NodeId> Job::list_needed_hosts() const {
   return {hosts.begin(), hosts.end()};
 }
 
-wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) const {
+wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) {
   const wire::JobLocationT* location = cluster_.find_job_location(record_.request->name);
   const std::vector<NodeId> hosts = list_needed_hosts();
   std::vector<NodeId> idle_hosts;
@@ -41,7 +41,8 @@ wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) const {
           .task_count = record_.request->task_count,
           .idle_hosts = idle_hosts,
           .group = record_.request->group,
-          .rollback_version = record_.rollback_version};
+          .rollback_version = record_.rollback_version,
+          .standby = standby_.get_recordable_host()};
 }
 
 Future<> Job::try_record_location() {
@@ -56,9 +57,17 @@ Future<> Job::try_record_location() {
       co_return make_error(ErrorCode::kConflict, "node {} is the home of job '{}'", location->home, name);
     }
     const wire::RecordJobLocationRequestT request = make_location_request(self);
-    if (location != nullptr && location->job_id == record_.id && location->hosts == request.hosts &&
-        location->idle_hosts == request.idle_hosts &&
-        (!request.hosts.empty() || !request.is_changed || location->change_epoch >= epoch)) {
+    const bool is_recorded = location != nullptr && location->job_id == record_.id &&
+                             location->hosts == request.hosts && location->idle_hosts == request.idle_hosts &&
+                             location->standby == request.standby &&
+                             (!request.hosts.empty() || !request.is_changed || location->change_epoch >= epoch);
+    if (request.standby != NodeId::kNone) {
+      const bool has_copy = co_await standby_.wait_for_copy();
+      if (!has_copy) {
+        continue;
+      }
+    }
+    if (is_recorded) {
       co_return Ok{};
     }
     co_await cluster_.record_job_location(request);
@@ -119,6 +128,7 @@ std::vector<NodeId> Job::list_home_candidates() const {
 
 void Job::update_home_candidates() {
   home_candidates_ = list_home_candidates();
+  standby_.handle_job_change();
   if (!home_candidates_.empty()) {
     home_.request_hand_over(record_.request->name);
   }
@@ -126,6 +136,7 @@ void Job::update_home_candidates() {
 
 NodeId Job::choose_next_home() {
   home_candidates_ = list_home_candidates();
+  standby_.handle_job_change();
   if (home_candidates_.empty()) {
     home_.changed.notify_all();
     advance_job();
@@ -148,7 +159,7 @@ void Job::set_failed_hand_over_count(uint32_t count) {
 void Job::redirect_hosts() {
   const wire::RedirectJobT message{.job_id = record_.id, .finished_hosts = runtime_.finished_hosts};
   for (const auto& [host, last_report_sequence] : hosts_) {
-    messenger_.send(host, message);
+    send_to_host(host, message);
   }
 }
 

@@ -76,6 +76,10 @@ void Job::stop_at_common_step(const std::optional<ProgressSummary>& summary) {
     }
     runtime_.end_step_index =
         std::max(summary->end_step_index, last_done_task_ ? record_.tasks[*last_done_task_].last_step_index() + 1 : 0);
+    // The ranks of an MPI job may be past their last save since the release, so only a step's end can stop them.
+    if (record_.saves && get_stop_outcome() == wire::SaveOutcome::kNone) {
+      runtime_.end_step_index = std::max(runtime_.end_step_index, record_.step_index + 1);
+    }
     if (runtime_.end_step_index > record_.step_index + 1) {
       count_probe<"jobs.stop_waits_for_drift">();
     }
@@ -101,7 +105,7 @@ void Job::send_step_limit(LimitState state, uint64_t step_limit) {
                                  .step_limit = step_limit,
                                  .is_stopping = state != LimitState::kRunning};
   for (const auto& [host, last_report_sequence] : hosts_) {
-    messenger_.send(host, message);
+    send_to_host(host, message);
   }
 }
 
@@ -114,7 +118,7 @@ void Job::send_yield_request(bool should_yield) {
                                     .sequence = ++runtime_.yield_sequence,
                                     .should_yield = should_yield};
   for (const auto& [host, last_report_sequence] : hosts_) {
-    messenger_.send(host, request);
+    send_to_host(host, request);
   }
 }
 

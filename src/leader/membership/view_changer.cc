@@ -88,11 +88,9 @@ Future<> ViewChanger::open_rollback(std::shared_ptr<RequestedRollback> rollback)
 }
 
 Future<> ViewChanger::drop_while_frozen() {
-  const auto had_tasks = [this](NodeId node) { return context_.monitor.get_health(node).last_task_count > 0; };
   const TimePoint deadline = context_.clock.now() + get_max_lease_time(context_.get_record()) + kMaxFrozenDropTime;
   ++waiting_thaw_count_;
-  while (!select_nodes().empty() && std::ranges::none_of(select_nodes(), had_tasks) && data_loss_.empty() &&
-         context_.clock.now() < deadline) {
+  while (!select_nodes().empty() && data_loss_.empty() && context_.clock.now() < deadline) {
     co_await context_.monitor.wait_for_reports();
   }
   --waiting_thaw_count_;

@@ -7,6 +7,7 @@
 #include "leader/cuts/export_leases.h"
 #include "leader/restore/cut_reader.h"
 #include "store/placement.h"
+#include "wire/job_standby.fbs.h"
 
 namespace floe {
 namespace {
@@ -83,6 +84,17 @@ Future<> restore_regions(const AsyncScope& /*scope*/, const LeaderContext& conte
     return Ok{};
   };
   co_return co_await context.writer.update(std::move(replace));
+}
+
+/// Has the standbys that `record` has made homes continue their jobs.
+Future<std::vector<Ok>> resume_job_copies(const LeaderContext& context, const ClusterRecord& record) {
+  std::map<NodeId, wire::ResumeJobCopiesRequestT> requests;
+  for (const auto& location : record.job_locations) {
+    if (location->standby == location->home) {
+      requests[location->home].names.push_back(location->name);
+    }
+  }
+  return context.broadcaster.call_each(requests, kForever);
 }
 
 /// The next homes have adopted the pages of `former_owners`.
@@ -219,6 +231,7 @@ Future<> rebuild_directory(const AsyncScope& scope, const LeaderContext& context
   }
   const wire::RegisterPagesRequestT register_pages{.epoch = record.epoch};
   co_await context.broadcaster.gather(subtract_nodes(nodes, record.departing_nodes), register_pages, kForever);
+  co_await resume_job_copies(context, record);
   co_return co_await adopt_stored_pages(scope, context, store, nodes, record);
 }
 

@@ -1,6 +1,7 @@
 #include "leader/power/halt_gate.h"
 
 #include "base/units.h"
+#include "control/job_locations.h"
 #include "control/quorum.h"
 #include "control/timing.h"
 
@@ -48,14 +49,15 @@ Result<> HaltGate::check_no_permit() const {
                     describe_nodes(nodes));
 }
 
-// A node that is no home and owns no page loses nothing by halting, since its permit also stops its own writes.
+// A node that is no home, and has no page and no progress of a task, loses nothing by halting, since its permit also
+// stops its own writes.
 std::vector<NodeId> HaltGate::list_unconfirmed_nodes() const {
   const ClusterRecord& record = writer_.get_record();
   std::vector<NodeId> nodes = monitor_.select_unreachable(list_participants(record));
   std::erase_if(nodes, [&](NodeId node) {
     const std::optional<wire::NodeReportT>& report = monitor_.get_health(node).report;
-    return !contains_node(record.homes, node) && report && report->owned_count == 0 && report->task_count == 0 &&
-           !has_halt_permit(*report);
+    return !contains_node(record.homes, node) && report && report->owned_count == 0 &&
+           (report->task_count == 0 || !holds_job_progress(record, node)) && !has_halt_permit(*report);
   });
   return nodes;
 }

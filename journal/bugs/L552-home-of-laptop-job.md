@@ -1,0 +1,9 @@
+# L552: The death of an idle mains node failed the freeze, if it was the home of a job on laptops
+
+State: partly fixed
+
+- **Found by** a review of the simulator's exemptions, and then by seed 102 of `--groups --events export,faulty-alarm,protected-alarm,view-change-alarm`.
+- **Cause.** The third fix of [K14](K14-suspend-during-a-long-step.md) put the only copy of such a job's record on a node with no task.
+- **Fix.** A host is the job's [standby](../job-homes.md#standbys).
+- **Limit.** The home is still needed before the job's first release, while its tasks move, and from its end until the next cut.
+- **Tests.** `sim/standby_test.cc` and `tests/bindings/test_job_standby.py`.
