@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "control/discovery.h"
 #include "control/ensemble_host.h"
+#include "control/formation_quorum.h"
 
 namespace floe {
 
@@ -45,8 +45,8 @@ class Formation : public AsyncScope {
   /// awaited.
   Future<StoredRecord> form_leader(ProbeReplies replies, Callback on_quorum);
   /// Whether too many nodes were silent in the last attempt for any wait to end it.
-  bool lacks_quorum() const { return lacks_quorum_; }
-  void clear_quorum_verdict() { lacks_quorum_ = false; }
+  bool lacks_quorum() const { return quorum_.lacks_quorum(); }
+  void clear_quorum_verdict() { quorum_.clear_verdict(); }
   /// Ends the current search, because this node has a leader.
   void reset_search();
 
@@ -69,30 +69,6 @@ class Formation : public AsyncScope {
   /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
   /// members.
   Future<std::vector<NodeId>> probe_other_seeds();
-  /// Counts the attached members that answered with the disk that the record names. Any other disk has lost the
-  /// member's promises and its record.
-  size_t count_intact_disks(const ProbeReplies& replies) const;
-  /// Whether `replies` suffice although more than kMaxSilentCount nodes are silent: see control/quorum.h.
-  bool has_mains_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_nodes) const;
-  /// Returns the nodes whose promises a formation asks for.
-  std::vector<NodeId> list_expected_voters() const;
-  /// Fails if proceeding could replace cuts that only missing or unreadable seals know of.
-  Result<> check_disks(const ProbeReplies& replies) const;
-  /// Fails if a voter knows the members of a later record, and their silent or replaced disks may hold it.
-  Result<> check_later_members(const ProbeReplies& replies) const;
-  /// Fails if every seal of a later record may be on a silent, empty or old disk, and one of those may yet return.
-  Result<> check_later_seals(const ProbeReplies& replies) const;
-  /// Fails if a voter would refuse this node's record as a fork.
-  Result<> check_ancestries(const ProbeReplies& replies) const;
-  /// Fails if the seeds name nodes that were added after the record, and every disk that has it may be an old copy.
-  Result<> check_added_seeds(const ProbeReplies& replies, std::vector<NodeId> silent_seeds) const;
-  /// Whether the formation may go on without `silent_nodes`, if it ignores the replies of `uncounted_nodes` too.
-  bool has_quorum_without(ProbeReplies replies, std::vector<NodeId> silent_nodes,
-                          const std::vector<NodeId>& uncounted_nodes) const;
-  /// The promises of `uncounted_voters` are not durable. While a voter is silent, copies do not count either, since
-  /// their originals may vote elsewhere or have later seals.
-  Result<> check_quorum(const ProbeReplies& replies, const std::vector<NodeId>& silent_seeds,
-                        std::vector<NodeId> uncounted_voters);
   uint64_t choose_term(const ProbeReplies& replies) const;
   ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);
 
@@ -106,11 +82,9 @@ class Formation : public AsyncScope {
   Discovery& discovery_;
   mutable Function<bool()> has_failed_disk_;
   std::vector<NodeId> powered_off_nodes_;
-  bool lacks_quorum_ = false;
+  FormationQuorum quorum_;
   /// The newest record of all the nodes that answered does not have this node as an attached member.
   bool is_excluded_ = false;
-  /// Since when the nodes that answer have been enough to proceed without the others.
-  std::optional<TimePoint> quorum_start_time_;
   /// Since when no promise has become durable, although one was requested.
   std::optional<TimePoint> promise_start_time_;
   /// Why the last promise did not become durable, or an empty string.
