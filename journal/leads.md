@@ -1,12 +1,5 @@
 # Leads
 
-## Reproduced
-
-Testers and developers (all models) reproduced each of these, or found it in the code.
-
-| Area | What happens | Cause |
-|---|---|---|
-
 ## Not diagnosed
 
 Testers and developers (all models) saw each of these, but none is diagnosed or has a test. Most were seen once.

@@ -42,3 +42,7 @@ drop's sequence, which needs nothing from the previous attempt. [The control pla
 
 The change added 1,140 lines to `src` and deleted 1,046, so it did not make the control plane smaller: the publication of idle writers costs
 about as much as the hand-over images and the second procedure saved.
+
+## On real processes
+
+`tests/long/detach_cascade.py --repeats 40 --seed 1001` passed 40 of 40 times on an overloaded machine: 30 battery nodes left a job on 64 nodes, while readers died and an alarm came.

@@ -21,9 +21,9 @@ These are weaker, and may hide a loss:
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| `view-change-alarm` | After seed 54 had failed, it spares a present or former host whose mark is being recorded. | That such a node can die. Its write has not been granted, so it holds nothing, but the record may mark it, and the freeze then fails. The exemption asks the product (`is_recording`), and no test is expected to fail for it. |
-| | It spares the home of a running job, which can now be a mains node with no task. | The death of that node. It was droppable while the home of a job on laptops was a laptop. The manual states the limit. |
-| | A fifth of the deaths instead leave the node its link to the leader. After seed 100878 had failed, its other links return once that leader is replaced. | A node with one link across a change of leader. That a real leader then relays through its predecessor has no test: `test_writer_reaches_only_one_other_node` keeps its leader. |
+| `view-change-alarm` | After seed 54 had failed, it spares a host whose mark is being recorded, and now also a node whose request for a job's location is open. | That such a node can die. [No system survives that at every instant](bugs/K7-dead-writer.md), and the rule now says so. The exemption still asks the product whether a request is open. |
+| | It spared the home of a job on laptops. | That home now dies, while the record shows a [standby](job-homes.md#standbys). `faulty-alarm` goes by the same rule. |
+| | After seed 100878 had failed, a node that reached only the leader got its other links back with the next leader. | It now keeps its one link. The simulator's relays had been one-way and forgetful, unlike real ones (`test_writers_reach_only_the_former_and_the_present_leader`). That found [L554](bugs/L554-two-nodes-with-one-link.md). Its only peer neither dies nor leaves, which would cut it off. |
 
 These are weaker, but hide no loss:
 
@@ -37,8 +37,7 @@ These are weaker, but hide no loss:
 | `test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log` | `test_checkpoint_splits_no_log` replaces it, and is stricter for checkpoints. | The records of a log that a new process rotates. Only the truncation is tested across a pause. |
 | The expected failures of L39 and L41 | They pass with the same workloads. | What remains of each has no expected failure: a pool whose size is hidden too, and output that exceeds the unused credit. |
 
-The new scenario with groups runs after the other, so it weakens nothing. But it draws no `faulty-alarm`, `protected-alarm`, `view-change-alarm`,
-export or MPI job, and does not check that a cut which was requested on a paused node holds the earlier stores.
+The scenario with groups runs after the other, so it weakens nothing. It now draws every event and the MPI job.
 
 The other changes are stricter, follow a signature, or follow a change of the right answer:
 

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cli/status/protection.h"
+#include "control/job_locations.h"
 #include "control/timing.h"
 #include "sim/env/sampling.h"
 #include "store/placement.h"
@@ -43,7 +44,7 @@ void break_disk(CheckedCluster& cluster, FaultInjector& faults, Random& random, 
 
 class FaultyAlarm {
  public:
-  FaultyAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients)
+  FaultyAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, PlainClients& clients)
       : cluster_(cluster),
         operator_(cluster_operator),
         faults_(faults),
@@ -69,7 +70,11 @@ class FaultyAlarm {
 
  private:
   bool loses_memory() const { return fault_ <= AlarmFault::kReboots; }
-  bool hosts_tasks(NodeId node) const { return cluster_.find_participant(node)->get_jobs().get_task_count() > 0; }
+  bool is_needed_by_jobs(NodeId node) const {
+    Participant& participant = *cluster_.find_participant(node);
+    return participant.get_jobs().get_task_count() > 0 || participant.is_recording_job_location() ||
+           holds_job_progress(cluster_.get_record(), node);
+  }
 
   /// Returns a named rack of at most an eighth of the holders or, if no rack has a name, an eighth with consecutive
   /// ids.
@@ -121,7 +126,7 @@ class FaultyAlarm {
         }
         return victims.size() == 2 ? std::vector(victims.begin(), victims.end()) : std::vector<NodeId>();
     }
-    std::erase_if(victims, [this](NodeId node) { return hosts_tasks(node); });
+    std::erase_if(victims, [this](NodeId node) { return is_needed_by_jobs(node); });
     const std::vector<NodeId> nodes(victims.begin(), victims.end());
     const bool keeps_majority = 2 * subtract_nodes(record.controllers, nodes).size() > record.controllers.size();
     return keeps_majority || fault_ == AlarmFault::kReboots ? nodes : std::vector<NodeId>();
@@ -145,7 +150,7 @@ class FaultyAlarm {
       scheduler_.run_for(draw_duration(random_, 2s));
     }
     return is_cluster_settled(cluster_) &&
-           std::ranges::none_of(victims_, [this](NodeId node) { return hosts_tasks(node); });
+           std::ranges::none_of(victims_, [this](NodeId node) { return is_needed_by_jobs(node); });
   }
 
   void raise_alarm() {
@@ -180,6 +185,9 @@ class FaultyAlarm {
     cluster_.get_cut_oracle().record_node_loss();
     const Duration loss_time = std::min<Duration>(5s, cluster_.get_node_options(victims_.front()).node_timeout / 2);
     for (const NodeId node : victims_) {
+      if (loses_memory() && is_needed_by_jobs(node)) {
+        continue;  // It has become a job's home since it was drawn, or its job has lost its standby.
+      }
       if (fault_ == AlarmFault::kReboots) {
         cluster_.cut_power(node);
         faults_.schedule_repair(draw_duration(random_, 2s), [&cluster = cluster_, node] { cluster.start(node); });
@@ -197,7 +205,7 @@ class FaultyAlarm {
   CheckedCluster& cluster_;
   Operator& operator_;
   FaultInjector& faults_;
-  ClientPool& clients_;
+  PlainClients& clients_;
   Scheduler& scheduler_;
   Random random_;
   AlarmFault fault_{};
@@ -253,7 +261,8 @@ void silence_node(CheckedCluster& cluster, FaultInjector& faults, Random& random
   }
 }
 
-void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients) {
+void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
+                      PlainClients& clients) {
   FaultyAlarm(cluster, cluster_operator, faults, clients).run();
 }
 

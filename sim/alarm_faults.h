@@ -1,7 +1,7 @@
 #pragma once
 
-#include "sim/client_pool.h"
 #include "sim/fault_injector.h"
+#include "sim/plain_clients.h"
 
 namespace floe::sim {
 
@@ -15,7 +15,8 @@ void silence_node(CheckedCluster& cluster, FaultInjector& faults, Random& random
 
 /// Raises an alarm in a recovered cluster, with one fault just before or after it that loses no unsaved write. Aborts
 /// unless the freeze completes while the fault lasts. Then cuts the power, so that the oracles check the cut.
-void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, ClientPool& clients);
+void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
+                      PlainClients& clients);
 
 /// Raises an alarm as soon as `floe status` would print PROTECTED, whatever the cluster is doing. Aborts unless the
 /// freeze completes in the time that the status gives as available. One disk may break at the alarm, and no other fault

@@ -2,22 +2,21 @@
 
 #include <deque>
 
+#include "sim/plain_clients.h"
 #include "sim/workload.h"
 
 namespace floe::sim {
 
 /// The plain clients of a simulation. Each runs some threads on a random node, and moves to another one when its
 /// generation ends there. Any other error of a thread aborts the simulation.
-class ClientPool : public AsyncScope {
+class ClientPool : public PlainClients, public AsyncScope {
  public:
   ClientPool(CheckedCluster& cluster, WorkloadOptions options, const std::vector<WorkloadKind>& kinds);
 
   void set_writing(bool is_writing) { options_.is_writing = is_writing; }
-  void set_idle_nodes(std::vector<NodeId> nodes) { options_.idle_nodes = std::move(nodes); }
-  /// Starts to count the rounds that `describe_stall` requires.
-  void reset_progress();
-  /// Names a thread that has not run a whole round since `reset_progress`, or returns an empty string.
-  std::string describe_stall() const;
+  void set_idle_nodes(std::vector<NodeId> nodes) override { options_.idle_nodes = std::move(nodes); }
+  void reset_progress() override;
+  std::string describe_stall() const override;
 
  private:
   struct Client {

@@ -21,7 +21,7 @@ GroupDriver::GroupDriver(CheckedCluster& cluster, Operator& cluster_operator, co
       think_time_(scenario.workload.think_time) {
   for (size_t index = 0; index < scenario.group_count; ++index) {
     Group& group = groups_.emplace_back();
-    group.name = index == 0 ? kDefaultGroup : fmt::format("g{}", index);
+    group.name = get_group_name(index);
     group.is_writing = draw_chance(random_, 0.6);
     for (size_t count = 1 + draw_below(random_, 3); count > 0; --count) {
       const bool is_expendable = !scenario.expendable_nodes.empty() && draw_chance(random_, 0.3);
@@ -44,21 +44,13 @@ GroupDriver::GroupDriver(CheckedCluster& cluster, Operator& cluster_operator, co
 }
 
 void GroupDriver::create_regions_and_jobs() {
-  const auto create_region = [this](const std::string& group, const std::string& name, uint64_t size) {
-    const Result<Connection> connection = cluster_.run(cluster_.attach(cluster_.get_record().leader, group));
-    FLOE_CHECK(connection, "attaching failed: {}", connection.error().message);
-    const Result<wire::RegionT> region =
-        cluster_.run(cluster_.call<wire::RegionT>(*connection, wire::OpenRegionRequestT{.name = name, .size = size}));
-    FLOE_CHECK(region, "creating region {} failed: {}", name, region.error().message);
-    cluster_.close(*connection);
-    return *region;
-  };
   for (Group& group : groups_) {
-    group.region = create_region(group.name, "words" + group.name, kGroupWordCount * kGroupWordPageStride * kPageSize);
+    group.region =
+        operator_.create_region(group.name, "words" + group.name, kGroupWordCount * kGroupWordPageStride * kPageSize);
   }
   for (const RingJob& job : jobs_) {
     const wire::RunJobRequestT request = job.make_request();
-    create_region(request.group, request.name, job.get_region_size());
+    operator_.create_region(request.group, request.name, job.get_region_size());
     const Result<wire::JobSummaryT> summary = cluster_.run(operator_.call<wire::JobSummaryT>(request));
     FLOE_CHECK(summary, "running job {} failed: {}", request.name, summary.error().message);
   }
@@ -113,9 +105,10 @@ Future<> GroupDriver::run_round(Client& client, GroupDriver& driver, Connection 
   SimulatedMapping& mapping = driver.cluster_.get_machine(connection.node).mapping;
   const ClientThread thread{connection.client, 1};
   const Group& group = client.group;
+  const bool may_write = !contains_node(driver.idle_nodes_, connection.node);
   for (uint64_t count = 1 + draw_below(random, 6); count > 0; --count) {
     const uint64_t offset = get_word_offset(group, draw_below(random, kGroupWordCount));
-    if (group.is_writing && draw_chance(random, 0.4)) {
+    if (may_write && group.is_writing && draw_chance(random, 0.4)) {
       driver.cluster_.get_group_oracle().record_writer(group.name, connection.node);
       co_await mapping.store(thread, offset, driver.cluster_.get_memory_oracle().make_unique_value());
     } else {
@@ -127,7 +120,7 @@ Future<> GroupDriver::run_round(Client& client, GroupDriver& driver, Connection 
     const Result<uint64_t> value = co_await mapping.fetch_add(thread, get_word_offset(other, 0), 1).as_result();
     FLOE_CHECK(!value, "a client of group '{}' has written to group '{}'", group.name, other.name);
   }
-  if (group.is_writing && draw_chance(random, 0.02)) {
+  if (may_write && group.is_writing && draw_chance(random, 0.02)) {
     co_await replace_region(client, driver, connection).as_result();
   }
   co_return Ok{};
@@ -153,15 +146,24 @@ void GroupDriver::request_checkpoint(double deadline_seconds) {
       .detach();
 }
 
-void GroupDriver::request_restore(CutId first_cut) {
-  const std::string& group = groups_[draw_below(random_, groups_.size())].name;
+CutId GroupDriver::draw_cut(const std::string& group, CutId first_cut) {
   std::vector<CutId> cuts{kNoCut};
   for (const auto& part : cluster_.get_record().cuts) {
     if (part->group == group && part->id >= first_cut) {
       cuts.push_back(part->id);
     }
   }
-  operator_.restore({.cut = draw_element(random_, cuts), .groups = {group}}).detach();
+  return draw_element(random_, cuts);
+}
+
+void GroupDriver::request_restore(CutId first_cut) {
+  const std::string& group = groups_[draw_below(random_, groups_.size())].name;
+  operator_.restore({.cut = draw_cut(group, first_cut), .groups = {group}}).detach();
+}
+
+void GroupDriver::request_export(CutId first_cut) {
+  const Group& group = groups_[draw_below(random_, groups_.size())];
+  operator_.export_region(group.region, draw_cut(group.name, first_cut)).detach();
 }
 
 void GroupDriver::stop_writing() {

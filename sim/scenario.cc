@@ -179,8 +179,13 @@ Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits) {
                       .exits_at_save = draw_chance(random, 0.3)};
   cluster.node.is_cut_cache_enabled = draw_chance(random, 0.5);
   cluster.node.min_cached_size = 0;
+  if (draw_chance(random, 0.5)) {  // The job's home is then no host.
+    scenario.job.nodes = scenario.battery_nodes;
+  }
   return scenario;
 }
+
+std::string get_group_name(size_t index) { return index == 0 ? kDefaultGroup : fmt::format("g{}", index); }
 
 Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits) {
   using enum EventKind;
@@ -193,11 +198,12 @@ Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits) {
   for (MachineProfile& machine : scenario.machines) {
     machine.disk_size *= 2;  // For the regions of the groups.
   }
-  scenario.job.task_count = scenario.mpi_job.rank_count = 0;
-  // These need the models of the MemoryOracle and the CutOracle.
-  std::erase_if(scenario.event_kinds, [](EventKind kind) {
-    return kind == kExport || kind == kFaultyAlarm || kind == kProtectedAlarm || kind == kViewChangeAlarm;
-  });
+  scenario.job.task_count = 0;
+  scenario.mpi_job.rank_count =
+      limits.rank_count.value_or(draw_chance(random, 0.3) ? draw_one_of<uint32_t>(random, {1, 3, 8}) : 0);
+  // The last index gives the job a group of its own.
+  scenario.mpi_job.group = get_group_name(draw_below(random, scenario.group_count + 1));
+  scenario.uneven_job_group = get_group_name(draw_below(random, scenario.group_count + 1));
   for (size_t count = 0; count < 4 && limits.event_kinds.empty(); ++count) {
     scenario.event_kinds.push_back(
         draw_one_of(random, {kRestore, kRestore, kCrash, kLongPause, kLongPartition, kRestart, kAlarm, kFreeze}));

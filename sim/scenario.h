@@ -76,6 +76,7 @@ struct Scenario {
   bool has_backups = false;
   /// If not 0, a GroupDriver with so many groups replaces the workloads, and `job` is the template of its jobs.
   size_t group_count = 0;
+  std::string uneven_job_group;
 };
 
 struct ScenarioLimits {
@@ -92,5 +93,7 @@ struct ScenarioLimits {
 Scenario draw_scenario(uint64_t seed, const ScenarioLimits& limits);
 /// The same machines and faults, with named groups.
 Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits);
+/// Index 0 is the default group.
+std::string get_group_name(size_t index);
 
 }  // namespace floe::sim

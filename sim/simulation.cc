@@ -31,7 +31,7 @@ Simulation::Simulation(Scenario scenario)
       faults_(cluster_, operator_, scenario_.expendable_nodes),
       power_(cluster_, operator_, faults_),
       job_(cluster_, scenario_.job, &cluster_.get_memory_oracle()),
-      uneven_job_(cluster_, operator_),
+      uneven_job_(cluster_, operator_, scenario_.uneven_job_group),
       mpi_job_(cluster_, operator_, scenario_.mpi_job) {
   if (scenario_.group_count > 0) {
     groups_.emplace(cluster_, operator_, scenario_);
@@ -124,7 +124,7 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kRestore:
       return groups_ && draw_chance(random_, 0.8) ? groups_->request_restore(first_cut_) : restore();
     case EventKind::kExport:
-      return operator_.export_region(region_, draw_cut()).detach();
+      return groups_ ? groups_->request_export(first_cut_) : operator_.export_region(region_, draw_cut()).detach();
     case EventKind::kDetach:
       return detach_nodes();
     case EventKind::kJoin:
@@ -169,7 +169,7 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kFaultyAlarm:
       recover();
       wait_for_thaws();
-      return run_faulty_alarm(cluster_, operator_, faults_, *clients_);
+      return run_faulty_alarm(cluster_, operator_, faults_, get_plain_clients());
     case EventKind::kProtectedAlarm:
       faults_.heal();
       wait_for_thaws();
@@ -177,7 +177,7 @@ void Simulation::run_event(EventKind kind) {
     case EventKind::kViewChangeAlarm:
       recover();
       wait_for_thaws();
-      run_view_change_alarm(cluster_, operator_, faults_, power_, *clients_, uneven_job_);
+      run_view_change_alarm(cluster_, operator_, faults_, power_, get_plain_clients(), uneven_job_);
       recover();
       return uneven_job_.finish();
     case EventKind::kUpsSilence:
@@ -272,11 +272,8 @@ void Simulation::run_long_outage() {
 
 void Simulation::recover() {
   faults_.heal();
-  clients_->reset_progress();
+  get_plain_clients().reset_progress();
   mpi_job_.reset_progress();
-  if (groups_) {
-    groups_->reset_progress();
-  }
   const std::vector<RingJob*> jobs = list_jobs();
   std::vector<uint64_t> expected_step_counts(jobs.size());
   std::ranges::transform(jobs, expected_step_counts.begin(), [](const RingJob* job) {
@@ -287,7 +284,7 @@ void Simulation::recover() {
     for (size_t index = 0; index < jobs.size() && obstacle.empty(); ++index) {
       obstacle = jobs[index]->get_finished_step_count() < expected_step_counts[index] ? describe_job(*jobs[index]) : "";
     }
-    return !obstacle.empty() ? obstacle : groups_ ? groups_->describe_stall() : clients_->describe_stall();
+    return !obstacle.empty() ? obstacle : get_plain_clients().describe_stall();
   });
   faults_.record_recovery();
   if (list_leaving_nodes(cluster_.get_record()).empty()) {
@@ -295,6 +292,8 @@ void Simulation::recover() {
   }
   clients_->set_writing(true);
 }
+
+PlainClients& Simulation::get_plain_clients() { return groups_ ? static_cast<PlainClients&>(*groups_) : *clients_; }
 
 std::vector<RingJob*> Simulation::list_jobs() {
   std::vector<RingJob*> jobs(scenario_.job.task_count > 0 ? 1 : 0, &job_);
@@ -363,11 +362,11 @@ void Simulation::check_final_state() {
     }
     return obstacle;
   });
+  mpi_job_.finish();
+  recover_cluster(cluster_, operator_, [&] { return mpi_job_.describe_stall(); });
   if (groups_) {
     return groups_->load_all_words();
   }
-  mpi_job_.finish();
-  recover_cluster(cluster_, operator_, [&] { return mpi_job_.describe_stall(); });
   const NodeId node = draw_element(random_, list_active_nodes(cluster_.get_record()));
   const Connection reader = require_success(cluster_.run(cluster_.attach(node)), "attaching");
   const std::optional<Instant> start = memory.begin_read(reader.generation);

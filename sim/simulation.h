@@ -41,6 +41,7 @@ class Simulation : public AsyncScope {
   void check_final_state();
   /// Returns the state of the job, or an empty string if it is done. Aborts if it has failed.
   std::string describe_job(RingJob& ring);
+  PlainClients& get_plain_clients();
   /// `job_` if it has tasks, and the jobs of the groups.
   std::vector<RingJob*> list_jobs();
 

@@ -11,8 +11,8 @@ constexpr Duration kUnevenJobTimeout = 2min;
 
 }  // namespace
 
-UnevenJob::UnevenJob(CheckedCluster& cluster, Operator& cluster_operator)
-    : cluster_(cluster), operator_(cluster_operator) {
+UnevenJob::UnevenJob(CheckedCluster& cluster, Operator& cluster_operator, std::string group)
+    : cluster_(cluster), operator_(cluster_operator), group_(std::move(group)) {
   cluster.register_program(kUnevenProgramPath, [this](SimulatedProcess& process, NodeId node) {
     return run_task(process, [this, node](SimulatedProcess& self, SimulatedTask& task) {
       return run_step(self, *this, task, cluster_.get_machine(node));
@@ -28,7 +28,8 @@ void UnevenJob::start(std::vector<NodeId> hosts) {
                                      .program = kUnevenProgramPath,
                                      .arguments = {kUnevenProgramPath},
                                      .environment = {fmt::format("{}={}", kRunIndexVariable, run_index_)},
-                                     .working_directory = "/"};
+                                     .working_directory = "/",
+                                     .group = group_};
   const Result<wire::JobSummaryT> reply = cluster_.run(operator_.call<wire::JobSummaryT>(request));
   FLOE_CHECK(reply, "running job {} failed: {}", request.name, reply.error().message);
   is_started_ = true;

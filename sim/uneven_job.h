@@ -11,7 +11,7 @@ namespace floe::sim {
 class UnevenJob {
  public:
   /// Registers the program, so it is constructed before the nodes start.
-  UnevenJob(CheckedCluster& cluster, Operator& cluster_operator);
+  UnevenJob(CheckedCluster& cluster, Operator& cluster_operator, std::string group);
   UnevenJob(const UnevenJob&) = delete;
   UnevenJob& operator=(const UnevenJob&) = delete;
 
@@ -27,6 +27,7 @@ class UnevenJob {
 
   CheckedCluster& cluster_;
   Operator& operator_;
+  std::string group_;
   /// Task 0 of a job with another index, which a restore can resume, is done at once.
   uint64_t run_index_ = 0;
   bool is_started_ = false;

@@ -34,28 +34,10 @@ enum class Action : uint8_t {
   kAlarm
 };
 
-/// Restores the links of `node` once `leader` no longer leads. The simulated leader finds no relay for its own links,
-/// and `node` may have become a host, whose loss is beyond the fault model.
-void end_isolation_with_leadership(CheckedCluster& cluster, NodeId node, NodeId leader) {
-  NetworkFabric& fabric = cluster.get_world().fabric;
-  if (fabric.get_options().relay_delay == kForever) {
-    return;
-  }
-  if (cluster.get_record().leader == leader) {
-    cluster.get_scheduler().schedule(
-        500ms, [&cluster, node, leader] { end_isolation_with_leadership(cluster, node, leader); });
-    return;
-  }
-  for (const NodeId peer : subtract_nodes(cluster.get_world().get_node_ids(), {node})) {
-    fabric.unblock(node, peer);
-    fabric.unblock(peer, node);
-  }
-}
-
 class ViewChangeAlarm {
  public:
   ViewChangeAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, PowerEvents& power,
-                  ClientPool& clients, UnevenJob& job)
+                  PlainClients& clients, UnevenJob& job)
       : cluster_(cluster),
         operator_(cluster_operator),
         faults_(faults),
@@ -204,6 +186,7 @@ class ViewChangeAlarm {
 
     operator_.set_entry_node(anchor_);
     generation_ = cluster_.get_record().generation;
+    initial_version_ = cluster_.get_record().version;
     cluster_.get_cut_oracle().record_node_loss();
     if (draw_chance(random_, 0.5)) {
       start_job();
@@ -219,7 +202,11 @@ class ViewChangeAlarm {
 
   void start_job() {
     std::vector<NodeId> hosts = list_active_nodes(cluster_.get_record());
-    std::erase_if(hosts, [this](NodeId node) { return node != anchor_ && draw_chance(random_, 0.3); });
+    if (draw_chance(random_, 0.3)) {  // The job's home is then no host.
+      std::erase_if(hosts, [this](NodeId node) { return !is_battery(node); });
+    } else {
+      std::erase_if(hosts, [this](NodeId node) { return node != anchor_ && draw_chance(random_, 0.3); });
+    }
     job_.start(std::move(hosts));
     record_task_hosts();
   }
@@ -270,7 +257,7 @@ class ViewChangeAlarm {
     for (size_t count = 1 + draw_below(random_, 3); count > 0; --count) {
       const NodeId node = draw_chance(random_, 0.2) ? cluster_.get_record().leader
                                                     : draw_element(random_, list_attached_nodes(cluster_.get_record()));
-      if (node != anchor_ && !contains_node(request.nodes, node) &&
+      if (node != anchor_ && !relay_nodes_.contains(node) && !contains_node(request.nodes, node) &&
           (is_battery(node) || leaving_mains_nodes_.size() < max_leaving_mains_count_)) {
         request.nodes.push_back(node);
         if (!is_battery(node)) {
@@ -284,13 +271,16 @@ class ViewChangeAlarm {
   }
 
   /// The simulator knows that an idle node holds nothing unless it has had a task. For a host or a former one it takes
-  /// the record's claim, and the oracles check that claim.
+  /// the record's claim, and the oracles check that claim. A node counts from its request to the leader on, since no
+  /// other can know whether it got the reply (sim/first_write_test.cc).
   bool may_lose(NodeId node) {
-    const ClusterRecord& record = cluster_.get_record();
     Participant* participant = cluster_.find_participant(node);
-    const bool is_about_to_write = participant != nullptr && participant->get_write_recorder().is_recording();
-    return contains_node(idle_nodes_, node) &&
-           (!task_hosts_.contains(node) || (!is_about_to_write && list_changed_groups(record, {node}).empty()));
+    if (!contains_node(idle_nodes_, node) || (participant != nullptr && participant->is_recording_job_location())) {
+      return false;
+    }
+    const bool has_asked_to_write = participant != nullptr && participant->get_write_recorder().is_recording();
+    return !task_hosts_.contains(node) ||
+           (!has_asked_to_write && list_changed_groups(cluster_.get_record(), {node}).empty());
   }
 
   /// Returns a node that holds no unsaved write and no task, or none. Former hosts and the nodes of the present phase
@@ -315,18 +305,23 @@ class ViewChangeAlarm {
 
   void kill_node() {
     const size_t dead_mains_count = std::ranges::count_if(dead_nodes_, [&](NodeId node) { return !is_battery(node); });
-    if (const std::optional<NodeId> node = draw_victim(dead_mains_count < kMaxDeadMainsCount)) {
+    if (const std::optional<NodeId> node = draw_victim(dead_mains_count < kMaxDeadMainsCount);
+        node && !relay_nodes_.contains(*node)) {
       spdlog::info("sim: node {} dies", *node);
       dead_nodes_.insert(*node);
       if (task_hosts_.contains(*node)) {
         count_probe<"sim.former_host_died">();
       }
       cluster_.get_lost_disk_counter().record_replacement(*node);
-      draw_chance(random_, 0.2) ? isolate_with_leader(*node) : silence_node(cluster_, faults_, random_, *node);
+      const NodeId leader = cluster_.get_record().leader;
+      const bool can_leader_relay = is_healthy(leader) && !is_battery(leader) && !leaving_mains_nodes_.contains(leader);
+      can_leader_relay&& draw_chance(random_, 0.2) ? isolate_with_leader(*node)
+                                                   : silence_node(cluster_, faults_, random_, *node);
     }
   }
 
-  /// It counts as a death, since the node may be dropped when the leader changes.
+  /// It counts as a death, since the node may be dropped when the leader changes. It may also become a host, so the
+  /// only node that it reaches neither dies nor leaves.
   void isolate_with_leader(NodeId node) {
     spdlog::info("sim: node {} reaches only the leader", node);
     NetworkOptions& network = cluster_.get_world().fabric.get_options();
@@ -334,7 +329,7 @@ class ViewChangeAlarm {
     faults_.schedule_repair(1h, [&network] { network.relay_delay = kForever; });
     const NodeId leader = cluster_.get_record().leader;
     block_links(cluster_, faults_, node, subtract_nodes(cluster_.get_world().get_node_ids(), {leader}), 1h);
-    end_isolation_with_leadership(cluster_, node, leader);
+    relay_nodes_.insert(leader);
   }
 
   void reboot_node() {
@@ -375,13 +370,18 @@ class ViewChangeAlarm {
     FLOE_CHECK(is_completed(), "no freeze completed within {} s of an alarm during view changes: {}",
                to_seconds(kViewAlarmDeadline), reply ? reply->reason : reply.error().message);
     const ClusterRecord& record = cluster_.get_record();
-    FLOE_CHECK(record.generation == generation_, "the space was rolled back, although no fault destroyed a write");
-    for (const auto& job : record.cuts.back()->jobs) {
-      FLOE_CHECK(!job->is_interrupted_by_cut || deadline_ < kViewAlarmDeadline, "the freeze interrupted job {}: {}",
-                 job->name, job->reason);
+    FLOE_CHECK(record.generation == generation_ && list_groups_rolled_back_after(record, {}, initial_version_).empty(),
+               "the space or a group was rolled back, although no fault destroyed a write");
+    size_t job_count = 0;
+    for (const wire::StoredCutT& part : list_base_cuts(record)) {
+      job_count += part.jobs.size();
+      for (const auto& job : part.jobs) {
+        FLOE_CHECK(!job->is_interrupted_by_cut || deadline_ < kViewAlarmDeadline, "the freeze interrupted job {}: {}",
+                   job->name, job->reason);
+      }
     }
-    FLOE_CHECK(record.cuts.back()->jobs.size() == record.job_locations.size(), "the freeze holds {} of {} jobs",
-               record.cuts.back()->jobs.size(), record.job_locations.size());
+    FLOE_CHECK(job_count == record.job_locations.size(), "the freeze holds {} of {} jobs", job_count,
+               record.job_locations.size());
     count_probe<"sim.view_change_alarm_survived">();
   }
 
@@ -389,7 +389,7 @@ class ViewChangeAlarm {
   Operator& operator_;
   FaultInjector& faults_;
   PowerEvents& power_;
-  ClientPool& clients_;
+  PlainClients& clients_;
   UnevenJob& job_;
   Scheduler& scheduler_;
   Random random_;
@@ -403,6 +403,8 @@ class ViewChangeAlarm {
   std::set<NodeId> task_hosts_;
   std::set<NodeId> leaving_mains_nodes_;
   std::set<NodeId> dead_nodes_;
+  /// Each is the only peer of one of `dead_nodes_`.
+  std::set<NodeId> relay_nodes_;
 
   uint64_t record_version_ = 0;
   uint64_t phase_count_ = 0;
@@ -411,6 +413,7 @@ class ViewChangeAlarm {
   std::map<wire::TypeId, TimePoint> send_time_by_type_;
 
   Generation generation_ = 0;
+  uint64_t initial_version_ = 0;
   Duration deadline_{};
   TimePoint alarm_time_;
   std::optional<Future<wire::CutReplyT>> freeze_;
@@ -419,7 +422,7 @@ class ViewChangeAlarm {
 }  // namespace
 
 void run_view_change_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
-                           PowerEvents& power, ClientPool& clients, UnevenJob& job) {
+                           PowerEvents& power, PlainClients& clients, UnevenJob& job) {
   ViewChangeAlarm(cluster, cluster_operator, faults, power, clients, job).run();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/client_pool.h"
+#include "sim/plain_clients.h"
 #include "sim/power_events.h"
 #include "sim/uneven_job.h"
 
@@ -14,6 +14,6 @@ namespace floe::sim {
 /// whose deadline is too short for that must succeed in a retry. Then cuts the power, so that the oracles check the
 /// cut.
 void run_view_change_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults,
-                           PowerEvents& power, ClientPool& clients, UnevenJob& job);
+                           PowerEvents& power, PlainClients& clients, UnevenJob& job);
 
 }  // namespace floe::sim

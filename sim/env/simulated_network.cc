@@ -11,6 +11,8 @@ constexpr uint64_t kSegmentSize = 64 << 10;
 constexpr uint64_t kWindowSize = 4 * kSegmentSize;
 /// Approximates the framing, TLS and TCP headers of one packet.
 constexpr uint64_t kFramingSize = 64;
+/// A new link tries the direct path and two random relays before that of its hint.
+constexpr Duration kRelayDialTime = 3s;
 
 uint64_t get_size(const Packet& packet) { return packet.header.size() + packet.payload.size(); }
 
@@ -75,20 +77,15 @@ void SimulatedNetwork::disconnect(NodeId peer) {
   fabric_.visit_links(self_, peer, [](NetworkFabric::Link& link) { link.queued.clear(); });
 }
 
-void SimulatedNetwork::set_relay_hints(RelayHints hints) {
-  relay_hints_ = std::move(hints);
-  if (fabric_.options_.relay_delay != kForever) {
-    for (const NodeId peer : fabric_.neighbors_[self_]) {
-      if (fabric_.is_blocked(self_, peer)) {
-        fabric_.resume_links(self_, peer);
-      }
-    }
-  }
+NodeId SimulatedNetwork::get_relay(NodeId peer) {
+  const auto found = dialed_relay_by_peer_.find(peer);
+  return found == dialed_relay_by_peer_.end() ? NodeId::kNone : found->second;
 }
 
 void SimulatedNetwork::stop_process() {
   is_running_ = false;
   relay_hints_ = {};
+  dialed_relay_by_peer_.clear();
   known_peers_.clear();
   linked_peers_.clear();
   for (const NodeId peer : fabric_.neighbors_[self_]) {
@@ -117,6 +114,7 @@ SimulatedNetwork& NetworkFabric::add_node(NodeId node, Clock& clock) {
 
 void NetworkFabric::unblock(NodeId sender, NodeId receiver) {
   blocked_.erase({sender, receiver});
+  nodes_.at(sender).dialed_relay_by_peer_.erase(receiver);
   resume_links(sender, receiver);
 }
 
@@ -136,7 +134,7 @@ void NetworkFabric::isolate(NodeId node) {
 
 void NetworkFabric::heal() {
   for (const auto& [pair, time] : std::exchange(blocked_, {})) {
-    resume_links(pair.first, pair.second);
+    unblock(pair.first, pair.second);
   }
 }
 
@@ -156,17 +154,45 @@ SimulatedNetwork* NetworkFabric::find_running_node(NodeId node) {
 }
 
 bool NetworkFabric::has_path(NodeId sender, NodeId receiver) {
-  const auto block = blocked_.find({sender, receiver});
-  if (block == blocked_.end()) {
-    return true;
-  }
-  const NodeId relay = nodes_.at(sender).relay_hints_.get_relay(receiver);
-  const auto reaches_relay = [&](NodeId node) {
-    return node != relay && !is_blocked(node, relay) && !is_blocked(relay, node) &&
-           !get_link(node, relay, Lane::kControl).is_blocked;
+  return !is_blocked(sender, receiver) || can_relay(nodes_.at(sender).get_relay(receiver), sender, receiver) ||
+         can_relay(nodes_.at(receiver).get_relay(sender), receiver, sender);
+}
+
+// As on a real network, `first_node` also tries its path to the leader, and then the leader's to `second_node`.
+bool NetworkFabric::can_relay(NodeId relay, NodeId first_node, NodeId second_node) {
+  const auto is_route_open = [&](std::vector<NodeId> route) {
+    std::erase(route, NodeId::kNone);
+    route.erase(std::unique(route.begin(), route.end()), route.end());
+    return std::ranges::adjacent_find(route, [&](NodeId node, NodeId next) {
+             return find_running_node(next) == nullptr || is_blocked(node, next) || is_blocked(next, node) ||
+                    get_link(node, next, Lane::kControl).is_blocked;
+           }) == route.end();
   };
-  return scheduler_.now() - block->second >= options_.relay_delay && find_running_node(relay) != nullptr &&
-         reaches_relay(sender) && reaches_relay(receiver);
+  SimulatedNetwork& dialer = nodes_.at(first_node);
+  const NodeId leader = dialer.relay_hints_.default_relay;
+  return relay != NodeId::kNone && (is_route_open({first_node, relay, second_node}) ||
+                                    is_route_open({first_node, dialer.get_relay(leader), leader, relay, second_node}));
+}
+
+void NetworkFabric::schedule_relay_dial(const Link& link) {
+  if (options_.relay_delay == kForever || (link.queued.empty() && link.in_transit.empty()) ||
+      !is_blocked(link.sender, link.receiver) || !nodes_.at(link.sender).dialing_peers_.insert(link.receiver).second) {
+    return;
+  }
+  const TimePoint failover_time = blocked_.at({link.sender, link.receiver}) + options_.relay_delay;
+  scheduler_.schedule(std::max(failover_time - scheduler_.now(), kRelayDialTime),
+                      [this, sender = link.sender, receiver = link.receiver] { dial_relay(sender, receiver); });
+}
+
+void NetworkFabric::dial_relay(NodeId sender, NodeId receiver) {
+  SimulatedNetwork& network = nodes_.at(sender);
+  network.dialing_peers_.erase(receiver);
+  if (const NodeId relay = network.relay_hints_.get_relay(receiver);
+      !has_path(sender, receiver) && can_relay(relay, sender, receiver)) {
+    network.dialed_relay_by_peer_[receiver] = relay;
+  }
+  resume_links(sender, receiver);
+  resume_links(receiver, sender);
 }
 
 bool NetworkFabric::can_connect(NodeId sender, NodeId receiver) {
@@ -211,6 +237,9 @@ void NetworkFabric::discard_in_transit(Link& link) {
 
 void NetworkFabric::transmit(Link& link) {
   const bool is_open = !link.is_blocked && can_connect(link.sender, link.receiver);
+  if (!is_open) {
+    schedule_relay_dial(link);
+  }
   while (true) {
     while (!link.queued.empty() && link.queued.front().expiry < scheduler_.now()) {
       link.queued.pop_front();
@@ -261,6 +290,7 @@ void NetworkFabric::propagate_packet(Link& link) {
 void NetworkFabric::deliver_packet(Link& link) {
   if (link.is_blocked || !has_path(link.sender, link.receiver)) {
     ++link.arrived_count;
+    schedule_relay_dial(link);
     return;
   }
   Packet packet = std::move(link.in_transit.front());

@@ -26,7 +26,8 @@ struct NetworkOptions {
   /// What these nodes send to all others shares one link of `uplink_bytes_per_second`.
   absl::btree_set<NodeId> uplink_nodes;
   uint64_t uplink_bytes_per_second = 0;
-  /// After this time, a blocked pair of nodes communicates through the relay of its hint, while that reaches both.
+  /// After this time, a node that has packets for a blocked peer dials it through the relay of its hint. Both then
+  /// keep that relay while it reaches them.
   Duration relay_delay = kForever;
   /// Collectives then run over channels. No socket ever opens, so the nodes forward them.
   bool has_task_sockets = false;
@@ -50,7 +51,8 @@ class SimulatedNetwork : public Network {
   void connect(NodeId peer, Lane lane) override;
   void disconnect(NodeId peer) override;
   bool has_task_sockets() const override;
-  void set_relay_hints(RelayHints hints) override;
+  void set_relay_hints(RelayHints hints) override { relay_hints_ = std::move(hints); }
+  NodeId get_relay(NodeId peer) override;
 
   /// Discards the packets that this node has not transmitted, and those in transit to it. Peers keep the packets
   /// that they have not begun to transmit.
@@ -86,6 +88,9 @@ class SimulatedNetwork : public Network {
   absl::btree_set<NodeId> known_peers_;
   absl::btree_set<NodeId> linked_peers_;
   RelayHints relay_hints_;
+  std::map<NodeId, NodeId> dialed_relay_by_peer_;
+  /// The peers for which `dial_relay` is scheduled.
+  absl::btree_set<NodeId> dialing_peers_;
   Port egress_;
   Port ingress_;
   TrafficCounters sent_;
@@ -149,6 +154,9 @@ class NetworkFabric {
   SimulatedNetwork* find_running_node(NodeId node);
   /// Whether the pair is not blocked, or is relayed.
   bool has_path(NodeId sender, NodeId receiver);
+  bool can_relay(NodeId relay, NodeId first_node, NodeId second_node);
+  void schedule_relay_dial(const Link& link);
+  void dial_relay(NodeId sender, NodeId receiver);
   bool can_connect(NodeId sender, NodeId receiver);
   /// Applies `visit` to the existing links from `sender` to `receiver`.
   void visit_links(NodeId sender, NodeId receiver, Function<void(Link&)> visit);
