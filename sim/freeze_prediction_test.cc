@@ -143,6 +143,34 @@ TEST_P(DegradedFlushTest, MeetsTheDeadlineWithoutTheLeadersDiskAndAnIdleNode) {
   EXPECT_GT(predicted_seconds, 0);
 }
 
+TEST_F(FreezePredictionTest, ExpectedTimeOmitsThePagesThatEachCutDiscards) {
+  options.node.deadline = 4min;
+  options.world.disk.bytes_per_second = kMegabyte;
+  options.world.disk.sync_latency = 2ms;
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine.clock);
+  };
+  start_cluster();
+  run_job({kNode1, kNode2});
+  const Connection connection = wait_for(cluster->attach(kNode3));
+  const PageRun scratch_pages{first_page, 8000};
+  for (const uint64_t value : {1, 2}) {
+    store_pages(kNode3, {first_page, 12000}, value);
+    run_for(1s);
+    const double expected_seconds = call<wire::StatusReplyT>(wire::StatusRequestT{}).expected_freeze_seconds;
+    const TimePoint start_time = cluster->get_scheduler().now();
+    Future<wire::CutReplyT> cut = start_cut();
+    run_for(50ms);
+    cluster->get_memory_oracle().begin_discard(connection.generation, scratch_pages, true);
+    wait_for(cluster->call(connection, wire::DiscardMemoryRequestT{.offset = scratch_pages.first * kPageSize,
+                                                                   .size = scratch_pages.get_byte_count()}));
+    expect_completed(std::move(cut));
+    const double seconds = to_seconds(cluster->get_scheduler().now() - start_time);
+    EXPECT_GE(expected_seconds, seconds);
+    EXPECT_EQ(expected_seconds < 1.5 * seconds, value == 2) << expected_seconds << " s, and really " << seconds << " s";
+  }
+}
+
 TEST_F(FreezePredictionTest, CountsOnlyTheRestOfAStep) {
   step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
     return sleep_through_step(machine.clock);

@@ -48,7 +48,8 @@ CutAttempt::CutAttempt(const LeaderContext& context, StopController& stops, Stor
       cause_(cause),
       deadline_(deadline),
       wait_deadline_(deadline),
-      total_wait_time_(get_remaining_time()) {}
+      total_wait_time_(get_remaining_time()),
+      initial_dirty_counts_(list_dirty_counts(context)) {}
 
 CutAttempt::~CutAttempt() {
   if (!is_image_) {
@@ -494,8 +495,9 @@ Future<SavedCut> CutAttempt::flush(CutRoots roots, Duration file_sync_timeout) {
 wire::FlushSample CutAttempt::measure_flush() const {
   const Duration stopped_time = context_.clock.now() - stops_.get_stop_time();
   const Duration flush_time = context_.clock.now() - early_flush_time_.value_or(stops_.get_stop_time());
-  return 4 * flush_time > 5 * stopped_time ? context_.get_record().flush_sample
-                                           : update_flush_sample(context_, flushed_counts_, flush_time);
+  return 4 * flush_time > 5 * stopped_time
+             ? context_.get_record().flush_sample
+             : update_flush_sample(context_, initial_dirty_counts_, flushed_counts_, flush_time);
 }
 
 Future<> CutAttempt::commit(SavedCut cut) {

@@ -122,6 +122,7 @@ class CutAttempt : public AsyncScope {
   std::vector<std::string> omitted_groups_;
   Epoch epoch_ = 0;
   uint64_t flushed_bytes_ = 0;
+  const PageCounts initial_dirty_counts_;
   PageCounts flushed_counts_;
   std::optional<TimePoint> early_flush_time_;
   std::string_view phase_;
