@@ -45,6 +45,16 @@ def measure_phase(name: str, cluster: LocalCluster, arguments: argparse.Namespac
     )
 
 
+def pin_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    """Gives the last node the first `hot_cores` cores of this process, and the other nodes the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    for node in range(arguments.nodes):
+        own_cores = cores[:arguments.hot_cores] if node == arguments.nodes - 1 else cores[arguments.hot_cores:]
+        for thread_id in os.listdir(f"/proc/{cluster.get_process_group(node)}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), own_cores)
+
+
 def run_benchmark(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     create_cluster(cluster, arguments)
     slices = []
@@ -58,6 +68,8 @@ def run_benchmark(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
         writer.wait()
     time.sleep(1)  # The status shows the previous heartbeat.
     dirty_size = sum(node["dirty_bytes"] for node in cluster.get_status()["nodes"])
+    if arguments.hot_cores:
+        pin_nodes(cluster, arguments)
     with measure_phase("freeze", cluster, arguments, dirty_size):
         cluster.run("freeze", "--alarm")
     cluster.cut_power()
@@ -76,6 +88,7 @@ def main() -> None:
     parser.add_argument("--dirty", type=float, default=4096, help="the bytes written before the alarm, in MiB")
     parser.add_argument("--skew", choices=["hot", "even"], default="hot", help="whether one node writes them, or all")
     parser.add_argument("--clients", type=int, default=8, help="the writers, and then readers, on each such node")
+    parser.add_argument("--hot-cores", type=int, help="during the freeze, the hot node has this many cores to itself")
     parser.add_argument("--profile", type=Path, help="a directory for a `perf` profile of the nodes in each phase")
     arguments = parser.parse_args()
     with LocalCluster(arguments.directory) as cluster:

@@ -15,16 +15,18 @@ uint32_t make_block_seed(const wire::FragmentId& id, uint32_t block_index) {
 
 /// Returns the CRC32C with `seed` of the page whose CRC32C with seed 0 is `checksum`.
 uint32_t apply_checksum_seed(uint32_t checksum, uint32_t seed) {
-  static const auto term_by_bit = [] {
+  static const auto terms_by_byte_index = [] {
     constexpr std::array<std::byte, kPageSize> kZeroPage{};
-    std::array<uint32_t, 32> terms{};
-    for (size_t bit = 0; bit < terms.size(); ++bit) {
-      terms[bit] = compute_crc32c(kZeroPage, uint32_t{1} << bit);
+    std::array<std::array<uint32_t, 256>, sizeof(seed)> terms{};
+    for (size_t index = 0; index < terms.size(); ++index) {
+      for (uint32_t value = 0; value < terms[index].size(); ++value) {
+        terms[index][value] = compute_crc32c(kZeroPage, value << 8 * index);
+      }
     }
     return terms;
   }();
-  for (size_t bit = 0; bit < term_by_bit.size(); ++bit) {
-    checksum ^= term_by_bit[bit] & (0 - (seed >> bit & 1));
+  for (size_t index = 0; index < sizeof(seed); ++index) {
+    checksum ^= terms_by_byte_index[index][seed >> 8 * index & 0xff];
   }
   return checksum;
 }

@@ -67,7 +67,7 @@ Future<Buffer> StripeParts::concatenate(ComputePool& compute) && {
   }
   const size_t size = get_size();
   return compute.run_if_large<Buffer>(size, [size, parts = std::move(*this)]() -> Result<Buffer> {
-    const Buffer blocks = Buffer::allocate_aligned(size);
+    Buffer blocks = Buffer::allocate_aligned(size);
     parts.copy_blocks(blocks.data(), {});
     return blocks;
   });
