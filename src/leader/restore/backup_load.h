@@ -12,6 +12,7 @@
 #include "leader/disks/reclaimer.h"
 #include "leader/registry/region_registry.h"
 #include "wire/backup.fbs.h"
+#include "wire/job_protocol.fbs.h"
 
 namespace floe {
 
