@@ -105,6 +105,10 @@ stayed too. So one rotation of a 300 MB restart file ended the rollback for its 
 - A smaller file that was referenced only because the log was full is lost to that cut if a later log deletes it, since that one copies it. It is named.
 - The logs of a job that was restored to a cut before its first file never expired. That now matters, and is fixed.
 
+A throwaway driver ran 84 random sequences of `mv`, `rm`, `mkdir` and writes on small and 257 MiB files in one real task, with 14 checkpoints and about 7 restores
+to the last five cuts in each. Every path that was not named equalled its cut. The 56 sequences without writes to existing files named none.
+Not tested: a rotation by several tasks, a rollback that is killed halfway, NFS, and a whole rollback with the logs on another file system.
+
 The first `mv restart restart.old` after a cut, on ext4 with both files in the page cache, in three alternating runs on 8 cores of a loaded machine:
 
 | Each file | Before | Now |

@@ -23,4 +23,5 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | The end of a login session | Neither test of [L56](bugs/L56-session-sighup.md) runs systemd. |
 | A cluster that 36616be stopped at 2^26 epochs | The test of [L375](bugs/L375-epoch-exhaustion.md) edits the seals instead. |
 | A refused `malloc` | The test of [K36](bugs/K36-refused-heap-allocation.md) also passes without the second fix. |
+| The reproducer of H389 at its default of 16 GiB | It passed at 8 GiB. It needs 18 GiB of memory. |
 | Closing and undoing files on NFS | They have never run there. |
