@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rate_limiter.h"
 
@@ -32,6 +33,10 @@ constexpr Duration kMinSampleDuration = 800ms;
 constexpr uint32_t kMinSampleStripeCount = 8;
 /// A sample below this fraction of the path rate replaces it. Any other is averaged with it, as noise.
 constexpr double kPathSlowdownFraction = 0.75;
+/// Such a sample must last this long to replace an earlier one. A checkpoint's first seconds compete with the copies
+/// and the faults of running tasks, and one node with a low dirty limit throttles a whole job.
+constexpr Duration kMinSlowdownDuration = 3s;
+constexpr Duration kThroughputPeriod = 2s;
 
 }  // namespace
 
@@ -114,7 +119,28 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   // Stripes that complete together find the window full only once, before the writer has refilled it.
   measure_path(completion, (is_window_full && reserved_bytes_ <= in_flight_bytes_) ||
                                2 * (in_flight_bytes_ + completion.byte_count) > get_size());
+  raise_path_rate_to_throughput(completion.byte_count);
+  if (unconfirmed_rate_ && in_flight_bytes_ + reserved_bytes_ == 0) {
+    path_rate_ = std::exchange(unconfirmed_rate_, std::nullopt);
+  }
   capacity_.notify_all();
+}
+
+// A writer that waits for its compression never fills the window, and would otherwise keep a low rate for good.
+void WriteWindow::raise_path_rate_to_throughput(uint64_t completed_bytes) {
+  throughput_.byte_count += static_cast<int64_t>(completed_bytes);
+  const Duration elapsed = clock_.now() - throughput_.start;
+  if (elapsed < kThroughputPeriod) {
+    return;
+  }
+  const double rate = static_cast<double>(throughput_.byte_count) / to_seconds(elapsed);
+  if (has_sampled_path_) {
+    path_rate_ = std::max(*path_rate_, rate);
+  }
+  if (unconfirmed_rate_) {
+    unconfirmed_rate_ = std::max(*unconfirmed_rate_, rate);
+  }
+  throughput_ = {.start = clock_.now(), .byte_count = -static_cast<int64_t>(in_flight_bytes_)};
 }
 
 std::optional<double> WriteWindow::get_path_rate() const {
@@ -157,6 +183,11 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
   const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
   if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
     const bool has_slowed = rate < kPathSlowdownFraction * path_rate_.value_or(rate);
+    if (has_slowed && has_sampled_path_ && elapsed < kMinSlowdownDuration) {
+      unconfirmed_rate_ = rate;
+      return;
+    }
+    unconfirmed_rate_.reset();
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
     has_sampled_path_ = true;
   }

@@ -71,10 +71,18 @@ class WriteWindow : public AsyncScope {
     Completion total;
   };
 
+  /// The completions since `start`, whether or not the window was full.
+  struct Throughput {
+    TimePoint start;
+    /// Less the bytes that were in flight at `start`, which may have crossed the path earlier.
+    int64_t byte_count = 0;
+  };
+
   void reset_if_idle();
   uint64_t get_size() const;
   double get_sample_rate() const;
   void measure_path(const Completion& completion, bool is_window_full);
+  void raise_path_rate_to_throughput(uint64_t completed_bytes);
 
   Clock& clock_;
   const wire::Router& router_;
@@ -90,7 +98,10 @@ class WriteWindow : public AsyncScope {
   TimePoint last_completion_time_;
   Condition capacity_;
   std::optional<Sample> sample_;
+  Throughput throughput_;
   std::optional<double> path_rate_;
+  /// That of a slow sample which is still short. It replaces `path_rate_` if the writes end first.
+  std::optional<double> unconfirmed_rate_;
   bool has_sampled_path_ = false;
   bool is_saturated_ = false;  ///< Enough nodes of the set write to keep its disks busy.
 };
