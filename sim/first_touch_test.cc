@@ -92,6 +92,11 @@ TEST_F(FirstTouch, RowsOfFieldsThatAreSkippedOrReadFirst) {
   EXPECT_LT(count_round_trips_since(start_time), 3 * kChunkCount);
 }
 
+TEST_F(FirstTouch, WritesAfterAReadOfTheWholeRegion) {
+  expect_pages(kNode1, {first_page, kPageCount}, 0);
+  EXPECT_LT(count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset)), 8 * kChunkCount);
+}
+
 TEST_F(FirstTouch, DensePassTakesFewFaults) {
   count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset));
   EXPECT_GT(get_probe_count("coherence.dense_chunk_mapped"), 0);

@@ -223,12 +223,16 @@ void Requester::claim_pages(PageRun run) {
 }
 
 PageRun Requester::request_unused_pages(PageRun window) {
+  const Role role = pages_.table[window.first].role;
+  const bool has_copies = role == Role::kReader;
   const PageRun run = pages_.table.take_while(
-      window, [](PageIndex /*page*/, const PageEntry& entry) { return entry.role == Role::kNone && entry.is_idle(); });
-  open_request({.run = run, .frame_count = run.count, .takes_only_unused = true}, Awaiting::kOwnershipGrant);
+      window, [role](PageIndex /*page*/, const PageEntry& entry) { return entry.role == role && entry.is_idle(); });
+  open_request({.run = run, .frame_count = has_copies ? 0 : run.count, .takes_only_unused = true},
+               Awaiting::kOwnershipGrant);
   messenger_.send(homes_.get_page_home(run.first),
                   wire::OwnershipRequestT{.first_page = run.first,
                                           .page_count = static_cast<uint32_t>(run.count),
+                                          .has_copies = has_copies,
                                           .is_prefetch = true,
                                           .takes_only_unused = true});
   return run;

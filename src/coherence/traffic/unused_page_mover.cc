@@ -77,12 +77,12 @@ bool UnusedPageMover::may_request(const QueuedRun& queued) {
 }
 
 void UnusedPageMover::send_requests() {
-  const auto is_present_or_awaited = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.role != Role::kNone || !entry.is_idle();
+  const auto is_owned_or_awaited = [](PageIndex /*page*/, const PageEntry& entry) {
+    return entry.is_owned() || !entry.is_idle();
   };
   while (!queued_runs_.empty() && may_request(queued_runs_.front())) {
     auto& [client, run] = queued_runs_.front();
-    PageRun done_run = pages_.table.take_while(run, is_present_or_awaited);
+    PageRun done_run = pages_.table.take_while(run, is_owned_or_awaited);
     if (done_run.count == 0) {
       done_run = requester_.request_unused_pages({run.first, std::min(run.count, kMaxRunPageCount)});
       ++open_request_count_;
