@@ -16,8 +16,10 @@ constexpr int kMaxSilentTickCount = 20;
 constexpr size_t kImmediateAcknowledgementSize = size_t{256} << 10;
 /// Reading pauses while this many bytes wait for the event loop.
 constexpr size_t kMaxUndeliveredSize = size_t{8} << 20;
-/// Bounds one turn of the event loop, and lets the peer decrypt one segment while this node encrypts the next.
+/// Lets the peer decrypt one segment while this node encrypts the next.
 constexpr size_t kMaxControlSegmentSize = size_t{64} << 10;
+/// Bounds one turn of the event loop to about 1 ms. A halo thus leaves whole before the next neighbour's is prepared.
+constexpr int kMaxControlSegmentsPerTurn = 32;
 
 const char* describe_fault(StreamFault fault) {
   return fault == StreamFault::kOversizedPacket ? "an oversized packet" : "a malformed segment";
@@ -126,7 +128,8 @@ void LinkChannel::write() {
     return;
   }
   Result<bool> is_flushed = connection_->flush();
-  if (is_flushed && *is_flushed) {
+  const int max_count = lane_ == Lane::kControl && !writing_.throttle.is_limited() ? kMaxControlSegmentsPerTurn : 1;
+  for (int count = 0; is_flushed && *is_flushed && count < max_count; ++count) {
     size_t size = std::min({is_resuming_ ? 0 : outgoing_.get_unsent_size(), writing_.throttle.get_quantum(),
                             lane_ == Lane::kControl ? kMaxControlSegmentSize : kMaxSegmentSize});
     if (size > 0 && acquire_bandwidth(writing_, tls::get_wire_size(sizeof(SegmentHeader) + size))) {
@@ -135,6 +138,8 @@ void LinkChannel::write() {
     } else if (is_acknowledgement_due_) {
       writing_.throttle.charge(context_.loop.now(), tls::get_wire_size(sizeof(SegmentHeader)));
       write_segment(0, StreamFault::kNone);
+    } else {
+      break;
     }
     is_flushed = connection_->flush();
   }
@@ -145,7 +150,7 @@ void LinkChannel::write() {
   } else if (is_resuming_ || outgoing_.get_unsent_size() == 0) {
     writing_.throttle.release(writing_.client);
   } else if (!writing_.client.is_queued) {
-    post_transfer(writing_);  // Other links get a turn between two segments.
+    post_transfer(writing_);  // Other links get a turn.
   }
 }
 
