@@ -146,6 +146,34 @@ TEST_F(ClientTest, FrameOfACopyThatTheTaskHasUnmappedStaysButCannotBeRead) {
   EXPECT_EQ(get_fault_count(), 2);
 }
 
+TEST_F(ClientTest, HaloOfManyPiecesHasEachPushAndIsRevokedWhole) {
+  constexpr PageIndex kEndPage = 24;
+  store_word(0, 1);
+  for (uint64_t phase = 1; phase <= 4; ++phase) {
+    node->run([phase](State& state) {
+      std::vector<PageGrant> grants;
+      for (PageIndex page = 2; page < kEndPage; page += 2) {
+        const std::string contents(kPageSize, static_cast<char>(page + phase));
+        state.mapping->write_frames(page * kPageSize, Buffer::copy_from(contents));
+        grants.push_back({state.faults.at(0).client, {page, 1}, Access::kRead, phase});
+      }
+      state.mapping->map_runs(grants);
+    });
+    for (PageIndex page = 2; page < kEndPage; page += 2) {
+      EXPECT_EQ(load_word(page) & 0xff, page + phase);
+      EXPECT_EQ(node->run([page](State& state) { return read_frame_word(state, page); }) & 0xff, page + phase);
+    }
+    client->mapping->get_revocations().end_phase(phase);
+    for (PageIndex page = 2; page < kEndPage; page += 2) {
+      node->run([page](State& state) { state.mapping->free_frames({page, 1}); });
+    }
+  }
+  for (PageIndex page = 2; page < kEndPage; page += 2) {
+    EXPECT_EQ(load_word(page), 0);
+  }
+  EXPECT_EQ(get_fault_count(), kEndPage / 2);
+}
+
 TEST_F(ClientTest, BackgroundAllocationZeroesAKeptFrame) {
   store_word(0, 1);
   for (uint64_t phase = 1; phase <= 2; ++phase) {

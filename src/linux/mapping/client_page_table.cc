@@ -128,7 +128,7 @@ void ClientPageTable::map_runs(std::span<const PageGrant> grants) {
   for (const auto& [client, run, access, last_phase] : grants) {
     const bool is_usual = access == Access::kRead
                               ? !maps_any_page(run) && frames_->find_visible_runs(run) == std::vector{run}
-                              : mapped_.find_gaps(run).empty();
+                              : mapped_.count(run) == run.count;
     if (!is_usual) {
       map(run, access);
     } else if (access == Access::kRead) {

@@ -22,7 +22,7 @@ class KeptFrames {
 
   /// No present client maps `run`. Returns whether its frames may stay, which they then do.
   bool try_keep_frames(PageRun run) {
-    if (kept_pages_.size() + run.count > kMaxPageCount || !tracked_pages_.find_gaps(run).empty()) {
+    if (kept_pages_.size() + run.count > kMaxPageCount || tracked_pages_.count(run) < run.count) {
       return false;
     }
     kept_pages_.insert(run);

@@ -48,6 +48,7 @@ UserfaultMapping::UserfaultMapping(EventLoop& loop, ComputePool& compute, std::u
 UserfaultMapping::~UserfaultMapping() = default;
 
 void UserfaultMapping::reset(Generation generation) {
+  halo_view_.unmap_frames();
   track_truncation(frames_->truncate()).detach();
   frames_.reset();
   frames_ = *FrameFile::create(compute_);
@@ -117,12 +118,18 @@ void UserfaultMapping::extend_lease(Duration expiry) {
 
 void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
   const PageRun run = get_covering_run(offset, source.size());
+  bool are_frames_kept = false;
   if (source.size() == run.get_byte_count()) {
-    kept_frames_.take_frames(run);
+    are_frames_kept = std::ranges::count(kept_frames_.take_frames(run), run) == 1;
   } else {
     free_kept_frames(run);
   }
   clear_stale_frames(run);
+  if (const auto bytes = are_frames_kept ? find_halo_bytes(run, Access::kWrite) : std::span<std::byte>();
+      !bytes.empty()) {
+    std::ranges::copy(source.span(), bytes.begin());
+    return;
+  }
   frames_->write(offset, source);
   if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
     frames_->complete_operations(run, Access::kRead);
@@ -130,8 +137,22 @@ void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
 }
 
 void UserfaultMapping::read_frames(uint64_t offset, std::span<std::byte> destination) {
-  clear_stale_frames(get_covering_run(offset, destination.size()));
-  frames_->read(offset, destination);
+  const PageRun run = get_covering_run(offset, destination.size());
+  clear_stale_frames(run);
+  if (const std::span<std::byte> bytes = find_halo_bytes(run, Access::kRead); !bytes.empty()) {
+    std::ranges::copy(bytes.subspan(offset % kPageSize, destination.size()), destination.begin());
+  } else {
+    frames_->read(offset, destination);
+  }
+}
+
+// Frames are hidden only while a page table is blocked.
+std::span<std::byte> UserfaultMapping::find_halo_bytes(PageRun run, Access access) {
+  const std::span<std::byte> bytes = blocked_page_tables_.empty() ? halo_view_.find_bytes(run) : std::span<std::byte>();
+  if (!bytes.empty()) {
+    frames_->complete_operations(run, access);
+  }
+  return bytes;
 }
 
 Future<> UserfaultMapping::copy_frames(std::vector<PageRun> runs, Buffer destination) {
@@ -210,6 +231,9 @@ void UserfaultMapping::map_runs(std::span<const PageGrant> grants) {
     if (grant.access == Access::kRead && grant.last_phase != 0) {
       kept_frames_.add_recurring_pages(grant.run);
     }
+    if (grant.last_phase != 0 && blocked_page_tables_.empty()) {
+      halo_view_.map_frames(frames_->get_descriptor(), grant.run);
+    }
   }
   for (const auto& [client, client_grants] : grants_by_client) {
     if (ClientPageTable* page_table = find_page_table(client)) {
@@ -220,6 +244,7 @@ void UserfaultMapping::map_runs(std::span<const PageGrant> grants) {
     kept_frame_timer_.start(kKeptFrameLifetime, [this] {
       free_kept_frames(ipc::kAllPages);
       kept_frames_.forget_tracked_pages();
+      halo_view_.unmap_frames();
     });
   }
 }

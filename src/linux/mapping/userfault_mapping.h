@@ -12,6 +12,7 @@
 #include "linux/event_loop.h"
 #include "linux/mapping/client_lock.h"
 #include "linux/mapping/frame_file.h"
+#include "linux/mapping/frame_view.h"
 #include "linux/mapping/kept_frames.h"
 #include "linux/mapping/mapping_lease.h"
 #include "linux/mapping/page_table_worker.h"
@@ -101,6 +102,8 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// Precedes every use of the frames of `run`.
   void clear_stale_frames(PageRun run);
   void free_kept_frames(PageRun run);
+  /// Returns the frames of `run` in `halo_view_`, ready for `access`, or nothing.
+  std::span<std::byte> find_halo_bytes(PageRun run, Access access);
 
   EventLoop& loop_;
   ComputePool& compute_;
@@ -108,6 +111,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
   PageSet stale_pages_;
   KeptFrames kept_frames_;
+  FrameView halo_view_;
   std::unique_ptr<MappingLease> lease_;
   ClientLock client_lock_;
   Generation generation_ = kAnyGeneration;
