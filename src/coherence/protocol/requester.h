@@ -35,7 +35,7 @@ class Requester : public AsyncScope {
   /// pages get their home as a hint of their owner, so that they are not claimed again.
   void claim_pages(PageRun run);
   /// Requests ownership of the pages of `window` that their owner has not used, up to the first that it has. The first
-  /// page is idle and absent, and there are frames for all. Returns the prefix that awaits the grant.
+  /// page is idle and unowned, and there are frames for all. Returns the prefix that awaits the grant.
   PageRun request_unused_pages(PageRun window);
   /// False for a node that is no home, such as a battery node: it can be dropped only while it owns no page.
   bool may_claim_pages() const { return homes_.is_home(messenger_.get_self()); }
