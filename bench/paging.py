@@ -73,13 +73,15 @@ def measure_checkpoints(cluster: LocalCluster, arguments: argparse.Namespace) ->
         assert checkpoint.returncode == 0
         return pass_times
 
-    pass_times, seconds = time_call(rewrite_during_checkpoint)
-    lost_seconds = sum(pass_times) - len(pass_times) * pass_seconds
-    print(
-        f"a checkpoint of {seconds:.2f} s cost {lost_seconds:.2f} s ({lost_seconds / seconds:.2f}); "
-        f"slowest pass: {writer.gigabytes / max(pass_times):.2f} GB/s",
-        flush=True,
-    )
+    for name in ("the first", "a later"):  # Only the first allocates the memory for copy-on-write.
+        writer.run_command("sequential")
+        pass_times, seconds = time_call(rewrite_during_checkpoint)
+        lost_seconds = sum(pass_times) - len(pass_times) * pass_seconds
+        print(
+            f"{name} checkpoint of {seconds:.2f} s cost {lost_seconds:.2f} s ({lost_seconds / seconds:.2f}); "
+            f"slowest pass: {writer.gigabytes / max(pass_times):.2f} GB/s",
+            flush=True,
+        )
     writer.run_command("check")
     writer.close()
 

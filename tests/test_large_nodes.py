@@ -3,6 +3,7 @@
 import pytest
 
 from harness.large_state import LargeWriters
+from harness.processes import get_program
 
 PAGE_COUNT = 40_000  # About five slices.
 
@@ -22,3 +23,21 @@ def test_cuts_of_running_writers_are_of_one_instant(cluster, client_count, strid
     assert writers.verify(0) == frozen_pass_counts
     cluster.run("restore", "--cut", checkpoint)
     assert min(writers.verify(1)) >= 2
+
+
+def test_pages_of_a_lost_node_follow_its_tasks(cluster):
+    page_count, task_count = 32768, 4
+    cluster.create(5, checkpoint_interval="off")
+    command = (get_program("floe-large-writer"), "task", page_count, 1)
+    cluster.run("run", "--name", "job", "--tasks", task_count, "--on", 3, "--background", "--", *command)
+    cluster.wait_for_step("job", 2)
+    cluster.run("freeze")
+    step_index = cluster.get_job("job")["step_index"]
+    cluster.cut_power()
+    cluster.power_on(without=3)
+    cluster.wait_for_step("job", step_index + 2)
+    cluster.run("freeze")
+    for index in range(task_count):
+        reader = cluster.start_client(0, command[0], "verify", page_count, 1, index, task_count)
+        output, errors = reader.communicate()
+        assert reader.returncode == 0 and int(output) >= step_index + 2, errors

@@ -3,6 +3,7 @@
 // Each line of stdin is a command, and the reply to it is a line with a number of seconds.
 //   sequential, random, transposed: each thread writes every page of its part once, in that order.
 //   probe: stores to one page until the next line arrives, and replies with its longest store.
+//   discard: discards the region, stores to each page, and fails unless the other words are zero.
 //   check: fails unless every page is as the last pass wrote it.
 #include <poll.h>
 #include <sys/mman.h>
@@ -73,12 +74,28 @@ Clock::duration probe_stores(volatile uint64_t& word) {
   return longest_time;
 }
 
-void run_commands(std::span<uint64_t> words, size_t thread_count) {
+Clock::duration rewrite_discarded_pages(const floe::Client& client, std::span<uint64_t> words) {
+  const Clock::time_point start_time = Clock::now();
+  client.discard(words);
+  for (size_t index = 0; index < words.size(); index += kPageWordCount) {
+    words[index] = 1;
+  }
+  const Clock::duration time = Clock::now() - start_time;
+  if (static_cast<size_t>(std::ranges::count(words, 0)) != words.size() - words.size() / kPageWordCount) {
+    throw std::runtime_error("a discarded page is not zero");
+  }
+  return time;
+}
+
+/// `client` is null for anonymous memory.
+void run_commands(const floe::Client* client, std::span<uint64_t> words, size_t thread_count) {
   uint64_t pass_number = 0;
   for (std::string command; std::getline(std::cin, command);) {
     Clock::duration time{};
     if (command == "probe") {
       time = probe_stores(words.front());
+    } else if (command == "discard" && client != nullptr) {
+      time = rewrite_discarded_pages(*client, words);
     } else if (command != "check") {
       time = write_pages(words, command, thread_count, ++pass_number);
     }
@@ -101,14 +118,14 @@ int main(int argument_count, char** arguments) try {
   const size_t thread_count = std::stoull(arguments[3]);
   if (std::string_view(arguments[1]) == "floe") {
     const floe::Client client;
-    run_commands(client.open_region<uint64_t>("paging", size / sizeof(uint64_t)), thread_count);
+    run_commands(&client, client.open_region<uint64_t>("paging", size / sizeof(uint64_t)), thread_count);
     return 0;
   }
   void* const memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) {
     throw std::bad_alloc();
   }
-  run_commands({static_cast<uint64_t*>(memory), size / sizeof(uint64_t)}, thread_count);
+  run_commands(nullptr, {static_cast<uint64_t*>(memory), size / sizeof(uint64_t)}, thread_count);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -6,6 +6,22 @@
 #include "coherence/prediction/claim_predictor.h"
 
 namespace floe {
+namespace {
+
+/// After a checkpoint's stop point, each request may map and copy several MiB.
+Future<> acquire_gradually(PageAccess& access, LocalPages& pages,
+                           std::vector<std::shared_ptr<AccessRequest>> requests) {
+  constexpr size_t kRequestsPerTurn = 8;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (index > 0 && index % kRequestsPerTurn == 0) {
+      co_await pages.yield_turn();
+    }
+    access.acquire(std::move(requests[index]));
+  }
+  co_return Ok{};
+}
+
+}  // namespace
 
 PageAccess::PageAccess(LocalPages& pages, FrameCache& cache, PageLoader& loader, Owner& owner, Requester& requester,
                        const GrantWindow& grants, const RegionMap& regions)
@@ -192,9 +208,7 @@ void PageAccess::set_reads_paused(bool are_reads_paused) {
 
 void PageAccess::retry_stopped_requests() {
   stop_stall_.reset();
-  for (std::shared_ptr<AccessRequest>& request : std::exchange(stopped_requests_, {})) {
-    acquire(std::move(request));
-  }
+  acquire_gradually(*this, pages_, std::exchange(stopped_requests_, {})).detach();
   for (Callback& retry : std::exchange(admission_waiters_, {})) {
     retry();
   }

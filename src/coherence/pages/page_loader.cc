@@ -193,7 +193,12 @@ void PageLoader::load_stored_pages(PageRun range, uint64_t overrun_count, uint64
       ++page_count;
     }
   };
-  pages_.table.for_each(range, select_page);
+  // A read-ahead finds most of its pages loaded, and would unpack their entries.
+  PageIndex first = range.end();
+  pages_.table.for_each_run(range, [&first](PageRun run, const PageEntry& entry) {
+    first = needs_frame(entry, Storage::kClean) ? std::min(first, run.first) : first;
+  });
+  pages_.table.for_each({first, range.end() - first}, select_page);
   if (extents.empty()) {
     return;
   }

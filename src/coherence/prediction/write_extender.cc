@@ -49,7 +49,8 @@ PageIndex WriteExtender::extend_stream(ClientId client, PageIndex end, uint64_t 
     const PageRun part{page, std::min(region.end(), get_chunk_end(page)) - page};
     writeback_.prepare_images(part);
     prepare_discarded_frames(part);
-    if (stream_page_count >= kChunkPageCount && !pages_.table.get_state(part.end() - 1).is_resident) {
+    if (const PageState state = pages_.table.get_state(part.end() - 1);
+        stream_page_count >= kChunkPageCount && !state.is_resident && state.storage == Storage::kZero) {
       prepare_zero_pages(part);
     }
   }

@@ -340,6 +340,7 @@ void Writeback::assign_slots(Batch& batch, PageRun run, bool is_captured) {
 void Writeback::complete_batch(uint64_t first_slot, const wire::Location& location) {
   const Batch batch = std::move(batches_.extract(first_slot).mapped());
   uint64_t index = 0;
+  std::optional<BlockIndex> cleaned_block;
   for (const PageRun run : batch.buffer.get_runs()) {
     for (const PageIndex page : run.get_pages()) {
       const wire::Location page_location = get_page_location(location, index);
@@ -352,7 +353,9 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
       if (entry.storage == Storage::kFlushing && entry.location.stripe() == first_slot + index) {
         entry.storage = location.stripe() == 0 ? Storage::kZero : Storage::kClean;
         entry.location = page_location;
-        on_clean_(page);
+        if (std::exchange(cleaned_block, PageTable::get_block(page)) != PageTable::get_block(page)) {
+          on_clean_(page);
+        }
       } else {
         count_probe<"coherence.stale_writeback">();
       }

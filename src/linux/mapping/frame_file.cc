@@ -23,9 +23,10 @@ namespace {
 constexpr uint64_t kMinQueuedPageCount = 64;
 /// Bounds the memory of the pending writes.
 constexpr uint64_t kMaxQueuedPageCount = 16384;
-/// Each window covers two such strides. Its empty page tables take up to 512 KiB.
-constexpr uint64_t kWindowStridePageCount = 32768;
-constexpr size_t kMaxWindowCount = 16;
+/// Each window covers two such strides. Its empty page tables take up to 128 KiB.
+constexpr uint64_t kWindowStridePageCount = 8192;
+/// One for each of 128 tasks that fill their blocks at once, and some to spare.
+constexpr size_t kMaxWindowCount = 160;
 
 /// Freeing this takes about 10 ms.
 constexpr uint64_t kMaxInlineTruncationSize = uint64_t{32} << 20;

@@ -76,7 +76,7 @@ TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {
 
 TEST_F(FrameFileTest, ConcurrentWritesFillAbsentAndPresentFramesInManyWindows) {
   constexpr size_t kSize = 256 * kPageSize;
-  constexpr uint64_t kWriteCount = 100;
+  constexpr uint64_t kWriteCount = 200;
   const auto get_offset = [](uint64_t index) { return (index + 1) * (64 << 20) - kSize / 2; };
   std::vector<Buffer> sources;
   for (uint64_t index = 0; index < kWriteCount; ++index) {

@@ -379,10 +379,34 @@ void UserfaultMapping::handle_faults(ClientId client) {
   for (const PageFault& fault : page_tables_.at(client)->read_faults()) {
     // Mapping frames that are still being written would block the event loop.
     if (const PageRun run{fault.page, kFaultLookaheadPageCount}; frames_->has_pending_operations(run, Access::kRead)) {
-      frames_->wait_for_writes(run).then(guard([this, fault](const Result<>& /*result*/) { handle_fault(fault); }));
+      frames_->wait_for_writes(run).then(guard([this, fault](const Result<>& /*result*/) { queue_fault(fault); }));
     } else {
-      handle_fault(fault);
+      queue_fault(fault);
     }
+  }
+}
+
+void UserfaultMapping::queue_fault(const PageFault& fault) {
+  queued_faults_.push_back(fault);
+  if (!fault_timer_.is_pending()) {
+    handle_queued_faults();
+  }
+}
+
+// A fault may map several MiB, and after a stop point all tasks fault at once.
+void UserfaultMapping::handle_queued_faults() {
+  while (!queued_faults_.empty() && fault_time_ < kMaxTurnTime) {
+    const PageFault fault = queued_faults_.front();
+    queued_faults_.pop_front();
+    const TimePoint start_time = loop_.now();
+    handle_fault(fault);
+    fault_time_ += loop_.now() - start_time;
+  }
+  if (fault_time_ >= kMaxTurnTime) {
+    fault_timer_.start(1us, [this] {
+      fault_time_ = {};
+      handle_queued_faults();
+    });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "base/file_descriptor.h"
@@ -95,6 +96,9 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   Future<> track_truncation(Future<> truncation);
   void wait_for_faults(ClientId client);
   void handle_faults(ClientId client);
+  /// Handles `fault` at once, unless faults have taken this turn of the event loop.
+  void queue_fault(const PageFault& fault);
+  void handle_queued_faults();
   void handle_fault(const PageFault& fault);
   void wake_all_clients();
   void add_blocked_page_table(std::shared_ptr<ClientPageTable> page_table);
@@ -128,6 +132,9 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   size_t truncation_count_ = 0;  ///< The memfds of earlier generations that still have frames.
   Condition truncation_completed_;
   TimePoint yield_time_;  ///< When `yield_turn` last let other events run.
+  std::deque<PageFault> queued_faults_;
+  Duration fault_time_{};  ///< Spent on faults since they last yielded to other events.
+  Timer fault_timer_{loop_};
   Timer poll_timer_{loop_};
   Timer kept_frame_timer_{loop_};
 };
