@@ -1,5 +1,8 @@
 #include "sim/mpi_job.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include "base/probe.h"
 #include "sim/env/sampling.h"
 #include "wire/mpi.fbs.h"
@@ -63,6 +66,32 @@ std::string MpiJob::describe_stall() {
   }
   FLOE_CHECK(std::ranges::count(record_counts, job.step_index) == options_.rank_count,
              "rank 0 has {} records after {} steps", record_counts.front(), job.step_index);
+  return check_output();
+}
+
+std::string MpiJob::check_output() {
+  wire::WatchJobRequestT request{.name = kMpiJobName, .include_output = true};
+  std::string text;
+  for (bool has_more_output = true; has_more_output;) {
+    const Result<wire::WatchJobReplyT> reply = cluster_.run(operator_.call<wire::WatchJobReplyT>(request));
+    if (!reply) {
+      return fmt::format("the output of the MPI job is unavailable: {}", reply.error().message);
+    }
+    for (const auto& chunk : reply->output) {
+      text += chunk->text;
+    }
+    request.cursor = reply->next_cursor;
+    has_more_output = reply->has_more_output;
+  }
+  // A notice allows any next step.
+  std::optional<uint64_t> next_step_index = 0;
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n', absl::SkipEmpty()))) {
+    uint64_t step_index = 0;
+    const bool is_step = absl::SimpleAtoi(line, &step_index);
+    FLOE_CHECK(!is_step || step_index == next_step_index.value_or(step_index),
+               "the output of the MPI job has step {}, expected {}", step_index, *next_step_index);
+    next_step_index = is_step ? std::optional(step_index + 1) : std::nullopt;
+  }
   return "";
 }
 
@@ -91,6 +120,33 @@ Future<> MpiJob::load_save(SimulatedProcess& process, MpiJob& job, SimulatedTask
   co_return Ok{};
 }
 
+void MpiJob::run_rank_step(SimulatedProcess& process, Rank& rank) {
+  if (process.get_command().task_index == 0) {
+    process.print(fmt::format("{}\n", rank.step_index));
+  }
+  process.write_record(rank.step_index++);
+  ++step_count_;
+}
+
+Future<> MpiJob::continue_ranks(SimulatedProcess& process, MpiJob& job, SimulatedTask& task, Rank& rank,
+                                bool may_continue) {
+  std::vector<double> must_wait{may_continue ? 0.0 : 1.0};
+  must_wait = co_await task.reduce_values(must_wait, wire::CollectiveKind::kMax);
+  wire::ReportRanksRequestT report{.token = process.get_number(kTaskTokenVariable), .save_bytes = kPageSize};
+  report.save_seconds = 2 * to_seconds(job.options_.max_step_duration);
+  report.is_written = true;
+  report.continues_ranks = must_wait.front() == 0;
+  co_await process.call<wire::ReportRanksReplyT>(report);
+  if (report.continues_ranks) {
+    const ClientThread thread{process.get_client(), task.get_index()};
+    co_await rank.machine.mapping.load(thread, get_address(rank, task.get_index() + 1, 0));  // As in `run_step`.
+    job.run_rank_step(process, rank);
+    process.close_file();
+    co_await sleep_for(rank.machine.clock, draw_duration(rank.machine.random, job.options_.max_step_duration));
+  }
+  co_return Ok{};
+}
+
 Future<wire::StepResult> MpiJob::run_step(SimulatedProcess& process, MpiJob& job, SimulatedTask& task, Rank& rank) {
   enum Value : uint8_t { kShouldYield, kMustFinish, kIsStarting, kIsInvalid, kStep, kNegatedStep };
   SimulatedMachine& machine = rank.machine;
@@ -100,6 +156,7 @@ Future<wire::StepResult> MpiJob::run_step(SimulatedProcess& process, MpiJob& job
   }
   wire::ReportRanksRequestT report{.token = process.get_number(kTaskTokenVariable), .save_bytes = kPageSize};
   report.save_seconds = 2 * to_seconds(job.options_.max_step_duration);
+  bool may_continue = false;
   while (report.outcome == wire::SaveOutcome::kNone) {
     co_await sleep_for(machine.clock, draw_duration(machine.random, job.options_.max_step_duration));
     const bool is_invalid = task.get_index() == 0 && draw_chance(machine.random, job.options_.invalid_save_probability);
@@ -115,7 +172,7 @@ Future<wire::StepResult> MpiJob::run_step(SimulatedProcess& process, MpiJob& job
                values[kStep]);
     report.has_step = rank.has_called = values[kIsStarting] == 0;
     report.step_index = rank.step_index;
-    co_await process.call(report);
+    may_continue = (co_await process.call<wire::ReportRanksReplyT>(report)).may_ranks_continue;
     if (!rank.has_called) {
       if (values[kShouldYield] != 0 && *rank.save_count > 0 && !job.options_.exits_at_save) {
         report.outcome = wire::SaveOutcome::kUnchanged;
@@ -128,8 +185,7 @@ Future<wire::StepResult> MpiJob::run_step(SimulatedProcess& process, MpiJob& job
       process.close_file();
       co_return wire::StepResult::kDone;
     }
-    process.write_record(rank.step_index++);
-    ++job.step_count_;
+    job.run_rank_step(process, rank);
     if (values[kShouldYield] != 0) {
       report.outcome = values[kIsInvalid] != 0 ? wire::SaveOutcome::kFailed : wire::SaveOutcome::kSaved;
     }
@@ -138,15 +194,18 @@ Future<wire::StepResult> MpiJob::run_step(SimulatedProcess& process, MpiJob& job
   report.failure = report.outcome == wire::SaveOutcome::kFailed ? "rank 0 passed is_valid = 0" : "";
   if (report.outcome != wire::SaveOutcome::kUnchanged) {
     process.close_file();
+    if (report.outcome == wire::SaveOutcome::kSaved) {
+      co_await continue_ranks(process, job, task, rank, may_continue);
+    }
     // A failed save may also have written its slot.
     co_await machine.mapping.store(thread, get_address(rank, task.get_index() + 1, *rank.save_count + 1),
-                                   rank.step_index);
+                                   report.step_index);
     *rank.save_count += report.outcome == wire::SaveOutcome::kSaved ? 1 : 0;
   }
   if (task.get_index() == 0) {
     co_await machine.mapping.store(thread, get_address(rank, 0, task.get_step_index() + 1), *rank.save_count);
   }
-  co_await process.call(report);
+  co_await process.call<wire::ReportRanksReplyT>(report);
   co_return wire::StepResult::kNext;
 }
 

@@ -51,6 +51,12 @@ class MpiJob {
 
   static Future<int> run_program(SimulatedProcess& process, MpiJob& job, SimulatedMachine& machine);
   static Future<> load_save(SimulatedProcess& process, MpiJob& job, SimulatedTask& task, Rank& rank);
+  void run_rank_step(SimulatedProcess& process, Rank& rank);
+  /// Follows a valid save. If every agent `may_continue`, the ranks run a step before that save is in the space.
+  static Future<> continue_ranks(SimulatedProcess& process, MpiJob& job, SimulatedTask& task, Rank& rank,
+                                 bool may_continue);
+  /// Returns why the output cannot be read, or an empty string. Aborts if a step's line repeats or is missing.
+  std::string check_output();
   static Future<wire::StepResult> run_step(SimulatedProcess& process, MpiJob& job, SimulatedTask& task, Rank& rank);
   /// The region has a page of directories, and then each rank's page with its two slots.
   static uint64_t get_address(const Rank& rank, uint64_t page_index, uint64_t number) {

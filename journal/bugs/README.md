@@ -236,6 +236,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L550](L550-early-flush-slows-step.md) | A freeze slowed the step that it waited for, and then interrupted the job | fixed |
 | [L552](L552-home-of-laptop-job.md) | The death of an idle mains node failed the freeze, if it was the home of a job on laptops | partly fixed |
 | [L554](L554-two-nodes-with-one-link.md) | Two nodes that each reached only one other node stalled a drop and an alarm's freeze | fixed |
+| [L571](L571-unflushed-rank-files.md) | An MPI job's HDF5 file lacked records after a restart, with no warning | fixed |
 | [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
 | [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
 | [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
@@ -252,6 +253,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W398](W398-overdue-checkpoint-not-reported.md) | The status omitted an overdue checkpoint | fixed |
 | [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
 | [W551](W551-mpi-move-after-failed-save.md) | An MPI job on one node moved without a save, and repeated its records | fixed |
+| [W572](W572-signal-save-of-different-steps.md) | Ranks resumed from different steps after a save on a signal | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |

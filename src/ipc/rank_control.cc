@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstring>
 
@@ -42,6 +43,25 @@ void store_message(RankControl::Message& destination, std::string_view text) {
 
 std::string load_message(const RankControl::Message& source) {
   return {source.data(), ::strnlen(source.data(), source.size())};
+}
+
+void store_flushed_paths(RankControl& control, const std::vector<std::string>& paths) {
+  std::string text;
+  for (const std::string& path : paths) {
+    if (text.size() + path.size() + 2 <= control.flushed_paths.size()) {
+      text += path + '\0';
+    }
+  }
+  std::ranges::copy(text + '\0', control.flushed_paths.begin());
+}
+
+std::vector<std::string> load_flushed_paths(const RankControl& control) {
+  std::vector<std::string> paths;
+  for (std::string_view text(control.flushed_paths.data(), control.flushed_paths.size());
+       !text.empty() && text.front() != '\0'; text.remove_prefix(std::min(paths.back().size() + 1, text.size()))) {
+    paths.emplace_back(text.substr(0, text.find('\0')));
+  }
+  return paths;
 }
 
 Result<> empty_directory(const std::filesystem::path& directory) {

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <filesystem>
+#include <vector>
 
 #include "base/duration.h"
 #include "base/result.h"
@@ -43,6 +44,10 @@ struct RankControl {
   std::atomic<uint32_t> release_count;
   /// Increases after each change of `save_call` or `release_count`. The rank waits on it.
   std::atomic<uint32_t> change_count;
+
+  /// Written by the rank at each save: the open files for which it holds no data, as many as fit. A zero byte follows
+  /// each path, and another the last.
+  std::array<char, 32 << 10> flushed_paths;
 };
 
 /// Maps the file until the process exits. With `must_create`, creates it first.
@@ -55,6 +60,9 @@ void wait_for_increment(std::atomic<uint32_t>& count, uint32_t value, Duration t
 
 void store_message(RankControl::Message& destination, std::string_view text);
 std::string load_message(const RankControl::Message& source);
+
+void store_flushed_paths(RankControl& control, const std::vector<std::string>& paths);
+std::vector<std::string> load_flushed_paths(const RankControl& control);
 
 /// Deletes the entries of `directory`.
 Result<> empty_directory(const std::filesystem::path& directory);

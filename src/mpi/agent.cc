@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <sys/wait.h>
 
+#include <cmath>
 #include <csignal>
 #include <cstring>
 #include <thread>
@@ -31,6 +32,9 @@ constexpr Duration kRequestDelay = 55ms;
 constexpr Duration kFailureDelay = 100ms;
 /// With a `save_signal`, how long the other ranks may outlive one that has exited, beyond the time that it took.
 constexpr Duration kRankExitTimeout = 10s;
+/// How long ranks may run on after the last change of their restart files. Ranks that have acted on the signal in
+/// different steps may wait for each other forever.
+constexpr Duration kSignalStallTimeout = 10min;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -82,16 +86,13 @@ void Agent::prepare_launch(const AgentGroup& group, uint64_t job_step) {
   call_estimator_.record_step_start(get_time());
 }
 
-void Agent::release_rank() {
-  ipc::signal_descendants(::getpid(), SIGCONT);
+void Agent::release_rank(const Result<>& result) {
   RankControl& control = rank_.get_control();
-  control.failure_code = save_result_ ? ErrorCode{} : save_result_.error().code;
-  ipc::store_message(control.save_failure, save_result_ ? "" : save_result_.error().message);
+  control.failure_code = result ? ErrorCode{} : result.error().code;
+  ipc::store_message(control.save_failure, result ? "" : result.error().message);
   control.save_call = RankControl::kNoCall;
   control.release_count = control.completion_count.load();
   ipc::increment_and_wake(control.change_count);
-  request_time_.reset();
-  call_estimator_.record_step_start(get_time());
 }
 
 void Agent::record_failure(std::string failure, bool is_own) {
@@ -139,6 +140,12 @@ void Agent::poll_processes() {
   if (options_.save_signal != 0 && !can_receive_signal_ && !verdict_) {
     can_receive_signal_ = !rank_.list_signal_receivers(options_.save_signal).empty();
   }
+  if (options_.save_signal != 0 && request_time_) {
+    if (const auto files = list_restart_files(rank_.get_restart_directory()); files && *files != polled_files_) {
+      polled_files_ = *files;
+      file_change_time_ = get_time();
+    }
+  }
   if (const uint64_t call_count = get_call_count(); call_count != last_call_count_) {
     if (std::exchange(last_call_count_, call_count) > 0) {  // The start of the program is no step.
       call_estimator_.record_step_end(get_time());
@@ -172,6 +179,8 @@ Agent::Round Agent::describe_state(const floe_task& task) {
           .has_exited_early = to_flag(verdict_ && !has_finished),
           .has_exited = to_flag(verdict_.has_value()),
           .has_timed_out = to_flag(exit_deadline_ && get_time() > *exit_deadline_),
+          .has_unchanged_files = to_flag(!file_change_time_),
+          .negated_min_idle_seconds = file_change_time_ ? -to_seconds(get_time() - *file_change_time_) : -HUGE_VAL,
           .max_call_count = call_count,
           .negated_min_call_count = -call_count,
           .negated_min_step_index = -static_cast<double>(step_index)};
@@ -199,9 +208,11 @@ bool Agent::request_save(const AgentGroup& group) {
   request_time_ = get_time();
   if (options_.save_signal != 0) {
     Result<std::vector<RestartFile>> files = list_restart_files(rank_.get_restart_directory());
-    files_at_signal_ = files ? *std::move(files) : std::vector<RestartFile>();
+    polled_files_ = files_at_signal_ = files ? *std::move(files) : std::vector<RestartFile>();
+    // Without a check, the only evidence that the ranks agree on a step is that the others save without a signal.
+    const bool is_receiver = !verdict_ && (!options_.save_check.empty() || group.get_rank() == 0);
     const std::vector<pid_t> receivers =
-        verdict_ ? std::vector<pid_t>() : rank_.list_signal_receivers(options_.save_signal);
+        is_receiver ? rank_.list_signal_receivers(options_.save_signal) : std::vector<pid_t>();
     group.reduce_to_maximum({});  // So that the ranks get it as nearly at once as possible.
     for (const pid_t process_id : receivers) {
       ::kill(process_id, options_.save_signal);
@@ -220,34 +231,68 @@ bool Agent::request_save(const AgentGroup& group) {
   return true;
 }
 
-Result<> Agent::store_save(const AgentGroup& group) {
+bool Agent::is_signal_save_stalled(const Round& round) const {
+  const bool has_idle_rank = options_.save_check.empty() && round.has_unchanged_files != 0;
+  return std::isfinite(round.negated_min_idle_seconds) &&
+         -round.negated_min_idle_seconds > to_seconds(has_idle_rank ? kRankExitTimeout : kSignalStallTimeout);
+}
+
+SaveStore::Attempt Agent::describe_attempt() const {
   const RankControl& control = rank_.get_control();
-  SaveStore::Attempt attempt;
   if (has_completed_save()) {
-    attempt = {ipc::load_message(control.rank_failure), control.step_index,
-               get_time() - control.save_start_time.load()};
-  } else if (!verdict_) {
-    attempt.failure = "did not exit, although another rank did";
-  } else if (verdict_->kind == Verdict::Kind::kSaved) {
-    attempt.step_index = verdict_->step_index.value_or(store_.get_header().step_index + 1);
-    attempt.write_time = request_time_ ? get_time() - *request_time_ : 0s;
-  } else {
-    attempt.failure = verdict_->kind == Verdict::Kind::kFailed ? verdict_->failure : "finished while others saved";
+    return {ipc::load_message(control.rank_failure), control.step_index, get_time() - control.save_start_time.load(),
+            may_rank_continue_};
   }
-  const Result<> result = store_.store_save(group, rank_.get_restart_directory(), std::move(attempt));
-  std::ignore = ipc::empty_directory(rank_.get_restart_directory());
+  if (!verdict_) {
+    return {.failure = "did not exit in time"};
+  }
+  if (verdict_->kind != Verdict::Kind::kSaved) {
+    return {.failure = verdict_->kind == Verdict::Kind::kFailed ? verdict_->failure : "finished while others saved"};
+  }
+  return {.step_index = verdict_->step_index.value_or(store_.get_header().step_index + 1),
+          .write_time = request_time_ ? get_time() - *request_time_ : 0s};
+}
+
+Result<> Agent::store_save(const AgentGroup& group) {
+  const std::filesystem::path rank_directory = launch_->get_directory(group.get_rank());
+  const std::filesystem::path directory = rank_directory / "saved";
+  SaveStore::Attempt attempt = describe_attempt();
+  if (const Result<> moved = move_restart_files(rank_.get_restart_directory(), directory); !moved) {
+    attempt.failure = attempt.failure.empty() ? moved.error().message : attempt.failure;
+    std::ignore = ipc::empty_directory(rank_.get_restart_directory());
+  }
+  Result<SaveStore::Plan> plan = store_.plan_save(group, directory, std::move(attempt));
+  if (plan) {
+    send_report({.is_written = true,
+                 .flushed_paths = ipc::load_flushed_paths(rank_.get_control()),
+                 .continues_ranks = plan->can_continue});
+  }
+  if (plan && plan->can_continue) {
+    release_rank(Ok{});
+    save_result_.reset();
+  }
+  Result<> result = plan ? store_.store_save(group, directory, *std::move(plan)) : plan.error();
   std::error_code ignored;
-  std::filesystem::remove_all(launch_->get_directory(group.get_rank()) / kSharedDirectoryName, ignored);
+  std::filesystem::remove_all(directory, ignored);
+  std::filesystem::remove_all(rank_directory / kSharedDirectoryName, ignored);
+  if (result.has_error(ErrorCode::kInvalidArgument) && options_.save_signal != 0 && options_.save_check.empty() &&
+      group.get_rank_count() > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} (without --save-check only rank 0 gets the signal, and the others must save with it)",
+                      result.error().message);
+  }
   return result;
 }
 
 floe_step_result Agent::end_step(const floe_task& task, SaveOutcome outcome, const Result<>& result) {
-  save_result_ = result;
   if (options_.replaces_processes) {
     kill_descendants();  // The home may roll their files back once the step has ended.
   }
-  // If the job then moves or pauses, no process notices that those of other tasks are killed first.
-  ipc::signal_descendants(::getpid(), SIGSTOP);
+  if (save_result_) {
+    save_result_ = result;
+    // If the job then moves or pauses, no process notices that those of other tasks are killed first.
+    ipc::signal_descendants(::getpid(), SIGSTOP);
+  }
   store_.write_directory(task.step_index);
   send_report({.step_index = store_.get_header().step_index,
                .outcome = outcome,
@@ -291,7 +336,8 @@ void Agent::send_report(wire::ReportRanksRequestT report) {
   report.token = get_token();
   report.save_seconds = to_seconds(kRequestDelay + reach_time) + header.write_seconds;
   report.save_bytes = store_.get_expected_size();
-  std::ignore = client_->connection->call(report);  // If the node is gone, so is the next round.
+  const auto reply = client_->connection->call<wire::ReportRanksReplyT>(report);
+  may_rank_continue_ = reply && reply->may_ranks_continue;  // If the node is gone, so is the next round.
 }
 
 floe_step_result Agent::run_step(const floe_task& task) {
@@ -299,9 +345,16 @@ floe_step_result Agent::run_step(const floe_task& task) {
   if (!launch_) {
     prepare_launch(group, task.step_index);
   } else {
-    release_rank();
+    if (save_result_) {
+      ipc::signal_descendants(::getpid(), SIGCONT);
+      release_rank(*save_result_);
+    }
+    request_time_.reset();
+    last_call_count_ = get_call_count();
+    call_estimator_.record_step_start(get_time());
     store_.discard_previous_save();
   }
+  save_result_ = Result<>(Ok{});
   round_call_count_ = 0;
   Round state{};
   Round round{.is_starting = to_flag(!rank_.has_started())};
@@ -334,7 +387,7 @@ floe_step_result Agent::run_step(const floe_task& task) {
     }
     // If every rank has finished, only mpirun is left to wait for.
     const bool has_unfinished_rank = round.has_exited_early != 0 || round.has_completed_save != 0;
-    if ((round.is_running == 0 && has_unfinished_rank) || round.has_timed_out != 0) {
+    if ((round.is_running == 0 && has_unfinished_rank) || round.has_timed_out != 0 || is_signal_save_stalled(round)) {
       const Result<> result = store_save(group);
       if (!result && !request_time_) {  // Another start would end in the same way.
         record_failure(fmt::format("belongs to a program that exited without a save: {}", result.error().message),

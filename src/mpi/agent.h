@@ -23,7 +23,7 @@ struct AgentOptions {
 };
 
 /// The task of one MPI rank. Each of its steps lets the rank run until Floe asks for a yield, and ends with an attempt
-/// to save. The rank continues when the next step begins.
+/// to save. The rank continues when the next step begins, or for a checkpoint as soon as all have written their files.
 ///
 /// The agents decide everything in *rounds*: reductions that each enters when its rank's state changes, or else
 /// periodically. A round needs every node of the job, so the loss of a node never appears as the failure of a rank.
@@ -52,13 +52,17 @@ class Agent {
     double has_exited_early;
     double has_exited;
     double has_timed_out;
+    /// With a `save_signal` that has been sent: the rank's directory is as it was then.
+    double has_unchanged_files;
+    /// The time since it last changed, if it has.
+    double negated_min_idle_seconds;
     double max_call_count;
     double negated_min_call_count;
     double negated_min_step_index;
   };
 
   void prepare_launch(const AgentGroup& group, uint64_t job_step);
-  void release_rank();
+  void release_rank(const Result<>& result);
   /// Updates this agent's state from its processes. Does not block.
   void poll_processes();
   void handle_rank_exit(int status);
@@ -70,6 +74,9 @@ class Agent {
   Round wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round);
   /// Returns false if there is nothing to save.
   bool request_save(const AgentGroup& group);
+  /// Whether ranks that were sent the `save_signal` have stopped writing, and are not expected to exit.
+  bool is_signal_save_stalled(const Round& round) const;
+  SaveStore::Attempt describe_attempt() const;
   Result<> store_save(const AgentGroup& group);
   floe_step_result end_step(const floe_task& task, wire::SaveOutcome outcome, const Result<>& result);
   [[noreturn]] void fail_job(const AgentGroup& group);
@@ -93,12 +100,18 @@ class Agent {
   /// With a `save_signal`: the rank handles it, and the files that it had when it was sent.
   bool can_receive_signal_ = false;
   std::vector<RestartFile> files_at_signal_;
+  /// With a `save_signal` that has been sent: the rank's present files, and when they last changed.
+  std::vector<RestartFile> polled_files_;
+  std::optional<TimePoint> file_change_time_;
   /// With a `save_signal`: the time by which all ranks must exit, since one has.
   std::optional<TimePoint> exit_deadline_;
 
   /// Set while a save is requested.
   std::optional<TimePoint> request_time_;
-  Result<> save_result_ = Ok{};
+  /// As in the last ReportRanksReply.
+  bool may_rank_continue_ = false;
+  /// What the rank learns at the next step. Absent if it has already continued.
+  std::optional<Result<>> save_result_;
 
   BoundaryEstimator call_estimator_;
   uint64_t last_call_count_ = 0;

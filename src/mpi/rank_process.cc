@@ -46,6 +46,21 @@ Result<> request_rank(const std::filesystem::path& directory) {
   return Ok{};
 }
 
+/// See preload_main.cc.
+void add_preloaded_library(Variables& environment) {
+  std::error_code error;
+  const std::string path = std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path() /
+                           "lib/floe/libfloe.preload.so";
+  if (path.find_first_of(" :") != std::string::npos || ::access(path.c_str(), R_OK) != 0) {
+    return;
+  }
+  const auto append_value = [&](const char* name, const std::string& value) {
+    environment[name] += (environment[name].empty() ? "" : ":") + value;
+  };
+  append_value("LD_PRELOAD", path);
+  append_value("ASAN_OPTIONS", "verify_asan_link_order=0");  // AddressSanitizer refuses to start after any library.
+}
+
 bool is_receiving_signal(pid_t process_id, int signal_number) {
   std::ifstream status(fmt::format("/proc/{}/status", process_id));
   for (std::string line; std::getline(status, line);) {
@@ -120,6 +135,9 @@ Result<> RankProcess::start_if_requested(const std::string& program, const std::
     if (!name.starts_with("FLOE_") && name != "TMPDIR") {
       environment_[name] = std::move(value);
     }
+  }
+  if (environment_.contains("OMPI_COMM_WORLD_RANK")) {
+    add_preloaded_library(environment_);
   }
   const ipc::Descriptors descriptors = reader_.take_descriptors();
   if (!descriptors.empty()) {

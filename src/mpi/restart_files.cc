@@ -104,6 +104,32 @@ Result<std::vector<RestartFile>> list_restart_files(const fs::path& directory) {
   return files;
 }
 
+// The directory itself stays, since it may be the rank's working directory.
+Result<> move_restart_files(const fs::path& source, const fs::path& destination) {
+  std::error_code error;
+  fs::create_directory(destination, error);
+  for (fs::directory_iterator entry(source, error), end; !error && entry != end;) {
+    if (fs::rename(entry->path(), destination / entry->path().filename(), error); !error) {
+      entry.increment(error);
+    }
+  }
+  return error ? make_error(ErrorCode::kSystem, "cannot move the files of {}: {}", source.native(), error.message())
+               : Result<>(Ok{});
+}
+
+// The kernel grants a read lease only if the file has no writable descriptor or mapping.
+bool are_files_private(const fs::path& directory, std::span<const RestartFile> files) {
+  return std::ranges::all_of(files, [&](const RestartFile& file) {
+    if (!S_ISREG(file.mode)) {
+      return true;
+    }
+    const FileDescriptor descriptor(::open((directory / file.path).c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat status {};
+    return ::fstat(descriptor.get(), &status) == 0 && status.st_nlink == 1 &&
+           ::fcntl(descriptor.get(), F_SETLEASE, F_RDLCK) == 0;
+  });
+}
+
 uint64_t sum_file_sizes(std::span<const RestartFile> files) {
   uint64_t size = 0;
   for (const RestartFile& file : files) {

@@ -28,6 +28,11 @@ struct RestartFile {
 /// Returns them in ascending order of their paths. It omits a link named kSharedDirectoryName.
 Result<std::vector<RestartFile>> list_restart_files(const std::filesystem::path& directory);
 
+/// Moves the entries of `source` to the empty or absent directory `destination`.
+Result<> move_restart_files(const std::filesystem::path& source, const std::filesystem::path& destination);
+/// Whether no process has one of `files` open for writing, or can reach it by another name.
+bool are_files_private(const std::filesystem::path& directory, std::span<const RestartFile> files);
+
 /// The bytes that count towards --state-size.
 uint64_t sum_file_sizes(std::span<const RestartFile> files);
 uint64_t get_packed_size(std::span<const RestartFile> files);

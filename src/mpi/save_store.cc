@@ -10,6 +10,17 @@
 #include "wire/client.fbs.h"
 
 namespace floe::mpi {
+namespace {
+
+/// A collective, which returns the first rank's `failure` that is not empty.
+Result<> check_no_failure(const AgentGroup& group, const std::string& failure) {
+  uint32_t rank = 0;
+  const std::string first_failure = group.select_text(failure, 0, &rank);
+  return first_failure.empty() ? Result<>(Ok{})
+                               : make_error(ErrorCode::kInvalidArgument, "rank {} {}", rank, first_failure);
+}
+
+}  // namespace
 
 Result<> SaveStore::open_region(const std::string& name, uint64_t job_step) {
   // Only the first step may create it: a later one would start again from nothing if the region had been deleted.
@@ -55,29 +66,26 @@ Result<> SaveStore::unpack_save(const std::filesystem::path& directory, const st
   return Ok{};
 }
 
-Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::path& directory, Attempt attempt) {
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  const auto check_no_failure = [&]() -> Result<> {
-    uint32_t rank = 0;
-    const std::string failure = group.select_text(attempt.failure, 0, &rank);
-    return failure.empty() ? Result<>(Ok{}) : make_error(ErrorCode::kInvalidArgument, "rank {} {}", rank, failure);
-  };
+Result<SaveStore::Plan> SaveStore::plan_save(const AgentGroup& group, const std::filesystem::path& directory,
+                                             Attempt attempt) const {
+  const TimePoint start_time = std::chrono::steady_clock::now() - attempt.write_time;
   Result<std::vector<RestartFile>> files = list_restart_files(directory);
   if (!files && attempt.failure.empty()) {
     attempt.failure = files.error().message;
   }
-  FLOE_RETURN_IF_ERROR(check_no_failure());
+  FLOE_RETURN_IF_ERROR(check_no_failure(group, attempt.failure));
 
-  enum Value : uint8_t { kFileSize, kPackedSize, kHasSharedFiles, kStepHigh, kStepLow, kValueCount };
-  const std::vector<uint64_t> values =
-      group.gather_values({sum_file_sizes(*files), get_packed_size(*files), has_shared_files(*files) ? 1U : 0U,
-                           attempt.step_index >> 32, attempt.step_index & UINT32_MAX});
+  enum Value : uint8_t { kFileSize, kPackedSize, kHasSharedFiles, kStepHigh, kStepLow, kCanContinue, kValueCount };
+  const std::vector<uint64_t> values = group.gather_values(
+      {sum_file_sizes(*files), get_packed_size(*files), has_shared_files(*files) ? 1U : 0U, attempt.step_index >> 32,
+       attempt.step_index & UINT32_MAX, attempt.may_continue && are_files_private(directory, *files) ? 1U : 0U});
   const auto get_step = [&](size_t rank) {
     return values[rank * kValueCount + kStepHigh] << 32 | values[rank * kValueCount + kStepLow];
   };
   std::vector<SavePart> parts;
   uint64_t file_size = 0;
   uint64_t end_offset = 0;
+  bool can_continue = true;
   for (size_t rank = 0; rank < parts_.size(); ++rank) {
     if (get_step(rank) != get_step(0)) {
       return make_error(ErrorCode::kInvalidArgument, "rank 0 saved step {}, and rank {} saved step {}", get_step(0),
@@ -85,6 +93,7 @@ Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::p
     }
     parts.push_back(
         {end_offset, values[rank * kValueCount + kPackedSize], values[rank * kValueCount + kHasSharedFiles]});
+    can_continue &= values[rank * kValueCount + kCanContinue] != 0;
     file_size += values[rank * kValueCount + kFileSize];
     end_offset += SaveRegion::round_to_pages(parts.back().size);
   }
@@ -98,16 +107,17 @@ Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::p
                       region_.get_slot_size());
   }
 
-  unused_part_ = parts[rank_];
-  if (const Result<> packed = pack_files(directory, *files, region_.get_bytes(header_.save_count + 1, parts[rank_]));
-      !packed) {
-    attempt.failure = packed.error().message;
-  }
-  FLOE_RETURN_IF_ERROR(check_no_failure());
-  std::array write_seconds{to_seconds(attempt.write_time + (std::chrono::steady_clock::now() - start_time))};
+  return Plan{*std::move(files), std::move(parts), attempt.step_index, start_time, can_continue};
+}
+
+Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::path& directory, Plan plan) {
+  unused_part_ = plan.parts[rank_];
+  const Result<> packed = pack_files(directory, plan.files, region_.get_bytes(header_.save_count + 1, unused_part_));
+  FLOE_RETURN_IF_ERROR(check_no_failure(group, packed ? "" : packed.error().message));
+  std::array write_seconds{to_seconds(std::chrono::steady_clock::now() - plan.start_time)};
   group.reduce_to_maximum(write_seconds);
-  unused_part_ = std::exchange(parts_, std::move(parts))[rank_];
-  header_ = {header_.save_count + 1, attempt.step_index, write_seconds[0]};
+  unused_part_ = std::exchange(parts_, std::move(plan.parts))[rank_];
+  header_ = {header_.save_count + 1, plan.step_index, write_seconds[0]};
   return Ok{};
 }
 

@@ -35,9 +35,22 @@ class SaveStore {
     uint64_t step_index = 0;
     /// The time that the rank took to write them.
     Duration write_time{};
+    /// As in ReportRanksReply.
+    bool may_continue = false;
   };
-  /// A collective, which takes the files of `directory` as the next save. All agents get the same result.
-  Result<> store_save(const AgentGroup& group, const std::filesystem::path& directory, Attempt attempt);
+  /// A save that is valid, and fits.
+  struct Plan {
+    std::vector<RestartFile> files;
+    std::vector<SavePart> parts;
+    uint64_t step_index = 0;
+    TimePoint start_time;
+    /// Every rank may continue, and none can change its files.
+    bool can_continue = false;
+  };
+  /// A collective, which checks the files of `directory`. All agents get the same error or the same `can_continue`.
+  Result<Plan> plan_save(const AgentGroup& group, const std::filesystem::path& directory, Attempt attempt) const;
+  /// A collective, which takes those files as the next save. All agents get the same result.
+  Result<> store_save(const AgentGroup& group, const std::filesystem::path& directory, Plan plan);
   /// Writes the directory from which the step after `job_step` starts.
   void write_directory(uint64_t job_step) const;
   /// Frees this rank's part of the save before the last. Call it only once the job's home knows of the last.

@@ -35,9 +35,8 @@ Verdict judge_exit(int status, bool was_signaled, bool has_changed_files) {
   if (!was_signaled) {
     return {.kind = Verdict::Kind::kFinished};
   }
-  return has_changed_files
-             ? Verdict{.kind = Verdict::Kind::kSaved}
-             : Verdict{.failure = "exited with no new file in $FLOE_RESTART_DIRECTORY, and there is no --save-check"};
+  return has_changed_files ? Verdict{.kind = Verdict::Kind::kSaved}
+                           : Verdict{.failure = "exited with no new file in $FLOE_RESTART_DIRECTORY"};
 }
 
 }  // namespace floe::mpi

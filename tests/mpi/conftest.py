@@ -82,7 +82,7 @@ class RingJob:
             wait_until(lambda: "result" in self.cluster.run("logs", "ring").stdout, "the result")
         output = self.cluster.run_json("logs", "ring")
         step_count, result = map(int, re.search(r"result (\d+) (\d+)\n$", output["stdout"]).groups())
-        assert result == compute_ring_result(self.rank_count, step_count, self.mode != "drift")
+        assert result == compute_ring_result(self.rank_count, step_count, "drift" not in self.mode)
         assert (self.directory / "history").read_text().split() == list(map(str, range(step_count)))
         assert output["untruncated_files"] == []
         return output

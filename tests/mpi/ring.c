@@ -1,6 +1,6 @@
 /* An MPI program whose ranks pass values round a ring. Its result depends on every step of every rank.
 
-   Usage: ring DIRECTORY BYTES [drift|shared|signal]. The files of DIRECTORY control it:
+   Usage: ring DIRECTORY BYTES [drift|shared|signal|drift-signal]. The files of DIRECTORY control it:
      stop       It ends after this step. Until then it runs at about 1,000 steps a second.
      invalid    The last rank passes is_valid = 0.        large  Rank 0 saves twice BYTES more.
      hang       The last rank waits inside its save.      crash  The last rank exits with status 7.
@@ -114,8 +114,8 @@ int main(int argument_count, char** arguments) {
   byte_count = strtoull(arguments[2], NULL, 10);
   mode = argument_count > 3 ? arguments[3] : "";
   restart_directory = getenv("FLOE_RESTART_DIRECTORY");
-  const int uses_signal = strcmp(mode, "signal") == 0;
-  const int drifts = strcmp(mode, "drift") == 0;
+  const int uses_signal = strstr(mode, "signal") != NULL;
+  const int drifts = strstr(mode, "drift") != NULL;
   if (uses_signal) signal(SIGUSR1, handle_signal);
 
   struct State state = read_state();
@@ -127,11 +127,12 @@ int main(int argument_count, char** arguments) {
   FILE* history = rank == 0 ? fopen("history", "a") : NULL; /* It stays open, and the program never flushes it. */
   while (has_file("hold")) usleep(1000);
 
-  /* Rank 0 decides when to end. With `drift` the ring is open, and only the last rank is slow. */
+  /* Rank 0 decides when to end. With `drift` the ring is open, and only the last rank is slow. With `drift-signal`
+     the ranks therefore act on the signal in different steps. */
   for (uint64_t message[2] = {0, UINT64_MAX}; state.step < message[1]; ++state.step) {
     if (uses_signal) {
       int must_save = is_signaled;
-      MPI_Allreduce(MPI_IN_PLACE, &must_save, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
+      if (!drifts) MPI_Allreduce(MPI_IN_PLACE, &must_save, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
       if (must_save) {
         state.step += is_last_rank() && has_file("skew");
         write_state(state);

@@ -1,6 +1,8 @@
 """An MPI job gives the result and the history of an uninterrupted run, whatever stops it."""
 
+import json
 import re
+import sys
 from pathlib import Path
 
 import pytest
@@ -36,6 +38,44 @@ def test_checkpoints_restart_no_rank(cluster, ring, mode):
     assert output["stderr"] == ""
     assert [step for step, _ in ring.list_events("start")] == [0]
     wait_until(lambda: cluster.get_status()["regions"] == [], "the region of the saves is deleted")
+
+
+@pytest.mark.parametrize("interruption, hosts", [("restore", "0,1"), ("freeze", "0,1"), ("freeze", "1"), ("pause", "1")])
+def test_ranks_continue_while_a_checkpoint_takes_their_save(cluster, ring, interruption, hosts):
+    cluster.create(4, checkpoint_interval="off", node_timeout="10m")
+    ring.start(f"--on={hosts}", rank_count=2)
+    ring.wait_for_progress()
+    ring.set_file("hang")
+    checkpoint = cluster.start("checkpoint")
+    wait_until((find_rank_directory(ring.list_events("start", 1)[0][1]) / "restart" / "state").exists, "the ranks save")
+    cluster.pause_nodes(3)  # No cut completes without it.
+    ring.set_file("hang", False)
+    saved_step = ring.wait_for_events("save", 1)
+    ring.wait_for_history()
+    assert checkpoint.poll() is None
+    if interruption == "restore":
+        cluster.resume_nodes(3)
+        assert checkpoint.wait() == 0
+        cluster.run("restore", "--yes")
+        assert ring.wait_for_events("start", 2) == saved_step
+    elif interruption == "freeze":
+        freeze = cluster.start("freeze", "--alarm", "--json")
+        wait_until(lambda: cluster.get_status()["state"] == "freezing", "the freeze has begun")
+        cluster.resume_nodes(3)
+        assert json.loads(freeze.communicate()[0])["interrupted_jobs"] == []
+        cluster.cut_power()
+        cluster.power_on()
+        assert ring.wait_for_events("start", 2) > saved_step + 100
+    else:
+        pause = cluster.start("pause", "ring")
+        cluster.resume_nodes(3)
+        assert pause.wait() == 0
+        cluster.run("resume", "ring")
+        assert ring.wait_for_events("start", 2) > saved_step + 100
+    checkpoint.wait()
+    output = ring.finish()
+    assert_lines_are_unique(output)
+    assert output["stderr"] == ""
 
 
 @with_both_implementations
@@ -198,9 +238,10 @@ def test_job_of_a_group_saves_and_rolls_back_alone(cluster, ring):
     wait_until(lambda: cluster.get_status()["regions"] == [], "the region of the saves is deleted")
 
 
-def test_detach_waits_for_a_valid_save(cluster, ring):
+@pytest.mark.parametrize("hosts", ["0-3", "1"])
+def test_detach_waits_for_a_valid_save(cluster, ring, hosts):
     cluster.create(4, checkpoint_interval="off")
-    ring.start()
+    ring.start(f"--on={hosts}")
     ring.wait_for_progress()
     ring.set_file("invalid")
     detach = cluster.start("detach", "1")
@@ -262,13 +303,15 @@ def test_ranks_get_the_arguments_and_the_environment(cluster):
     assert sorted(result.stdout.splitlines()) == expected_lines
 
 
-def test_open_compressed_file_is_named(cluster, ring):
-    cluster.create(1, checkpoint_interval="off")
-    command = ["sh", "-c", 'exec "$0" . 64 9>>log.gz', ring.program]
-    cluster.run("mpirun", "--name=ring", "--ranks=1", "--state-size=64B", "--background", "--", *command)
-    ring.wait_for_progress()
-    cluster.run("checkpoint")
-    assert ring.get_status()["untruncated_files"] == [str(ring.directory / "log.gz")]
+def test_open_mpi_ranks_preload_the_library_for_socket_writes(cluster):
+    cluster.create(1)
+    cluster.environment["LD_PRELOAD"] = "libm.so.6"
+    script = """import os, socket
+reader, writer = socket.socketpair()
+os.writev(writer.fileno(), [b"a", b"b"])
+os.writev(1, [reader.recv(9), b" ", os.environ["LD_PRELOAD"].encode()])"""
+    result = cluster.run("mpirun", "--name=echo", "--ranks=1", "--state-size=1MB", "--", sys.executable, "-c", script)
+    assert re.fullmatch(r"ab libm.so.6:/.*/libfloe.preload.so", result.stdout) and result.stderr == ""
 
 
 def test_program_runs_under_plain_mpirun(cluster, ring):

@@ -3,7 +3,10 @@
 import sys
 from pathlib import Path
 
+import h5py
 import netCDF4
+import numpy as np
+import pytest
 
 from harness import wait_until
 from harness.installation import Installation
@@ -15,7 +18,16 @@ def wait_for_steps(cluster, step_count):
     cluster.wait_for_step("model", cluster.get_job("model")["step_index"] + step_count)
 
 
-def interrupt_job(cluster, step_count):
+def start_python_job(cluster, rank_count, *arguments):
+    cluster.create(4, checkpoint_interval="off")
+    cluster.environment.update(
+        PYTHONPATH=str(CHECKOUT / "bindings" / "python"), FLOE_LIBRARY=str(get_build_directory() / "lib" / "libfloe.so")
+    )
+    options = ["--name=model", f"--ranks={rank_count}", "--state-size=64MiB", "--background"]
+    cluster.run("mpirun", *options, "--", sys.executable, *arguments)
+
+
+def interrupt_job(cluster, step_count, named_files=()):
     """Each interruption follows `step_count` new steps. The job then ends."""
     wait_for_steps(cluster, step_count)
     cluster.run("checkpoint")
@@ -29,7 +41,7 @@ def interrupt_job(cluster, step_count):
     cluster.power_on()
     wait_for_steps(cluster, step_count)
     (cluster.working_directory / "stop").touch()
-    assert cluster.run_json("wait", "model")["untruncated_files"] == []
+    assert cluster.run_json("wait", "model")["untruncated_files"] == list(map(str, named_files))
 
 
 def test_fortran_example_equals_a_plain_run(cluster, tmp_path):
@@ -46,12 +58,7 @@ def test_fortran_example_equals_a_plain_run(cluster, tmp_path):
 
 
 def test_python_program_has_each_record_once(cluster, tmp_path):
-    cluster.create(4, checkpoint_interval="off")
-    cluster.environment.update(
-        PYTHONPATH=str(CHECKOUT / "bindings" / "python"), FLOE_LIBRARY=str(get_build_directory() / "lib" / "libfloe.so")
-    )
-    script = Path(__file__).with_name("counter.py")
-    cluster.run("mpirun", "--name=model", "--ranks=3", "--state-size=1kB", "--background", "--", sys.executable, script)
+    start_python_job(cluster, 3, Path(__file__).with_name("counter.py"))
     wait_for_steps(cluster, 1)
     (tmp_path / "invalid").touch()
     cluster.run("checkpoint", exit_code=1)
@@ -62,3 +69,56 @@ def test_python_program_has_each_record_once(cluster, tmp_path):
     assert list(map(int, (tmp_path / "history.txt").read_text().split())) == steps
     with netCDF4.Dataset(tmp_path / "history.nc") as dataset:
         assert dataset["step"][:].tolist() == steps
+
+
+@pytest.mark.parametrize("mode", ["serial", "parallel", "mpi-io"])
+def test_open_hdf5_or_mpi_io_file_has_each_record_once(cluster, tmp_path, mode):
+    start_python_job(cluster, 2, Path(__file__).with_name("hdf5_history.py"), mode)
+    interrupt_job(cluster, 10, [tmp_path / "history"] if mode == "mpi-io" else [])
+    steps = list(range(int(cluster.run("logs", "model").stdout.split()[-1])))
+    for rank in range(2):
+        if mode == "mpi-io":
+            assert np.fromfile(tmp_path / "history", np.int64)[rank::2].tolist() == steps
+        else:
+            with h5py.File(tmp_path / ("history" if mode == "parallel" else f"history{rank}")) as file:
+                assert file["step"][:, rank].tolist() == steps
+
+
+def test_open_file_that_libfloe_cannot_flush_is_named(cluster, tmp_path):
+    script = """if True:
+        import gzip, itertools, mmap, os, time, floe
+        files = gzip.open("log.gz", "wt"), open("text", "w"), os.open("descriptor", os.O_CREAT | os.O_WRONLY)
+        with open("mapping", "w+b") as file:
+            file.truncate(4096)
+            mapping = mmap.mmap(file.fileno(), 4096)
+        for step in itertools.count():
+            if floe.should_save(step):
+                floe.complete_save()
+            time.sleep(0.005)"""
+    start_python_job(cluster, 1, "-c", script)
+    wait_for_steps(cluster, 1)
+    cluster.run("checkpoint")
+    expected_paths = [str(tmp_path / name) for name in ["descriptor", "log.gz", "mapping"]]
+    assert sorted(cluster.get_job("model")["untruncated_files"]) == expected_paths
+
+
+@pytest.mark.parametrize("access", ["descriptor", "link"])
+def test_rank_cannot_change_its_save_after_the_call(cluster, access):
+    script = """if True:
+        import itertools, os, sys, time, floe
+        path, size = floe.get_restart_directory() / "state", 48 << 20
+        if path.exists():
+            sys.exit(path.read_bytes() != b"x" * size)
+        link = path.parents[1] / "link"
+        for step in itertools.count():
+            if floe.should_save(step):
+                path.write_bytes(b"x" * size)
+                file = os.link(path, link) if sys.argv[1] == "link" else open(path, "r+b")
+                floe.complete_save()
+                os.pwrite((file or (file := open(link, "r+b"))).fileno(), b"y", size - 1)
+            time.sleep(0.005)"""
+    start_python_job(cluster, 1, "-c", script, access)
+    wait_for_steps(cluster, 1)
+    cluster.run("checkpoint")
+    cluster.run("restore", "--yes")
+    cluster.run("wait", "model")

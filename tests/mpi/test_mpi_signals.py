@@ -10,13 +10,6 @@ elif [ "$FLOE_SAVE_REQUESTED" = 1 ]; then echo saved $(od -An -N8 -tu8 "$FLOE_RE
 else echo finished; fi"""
 
 
-def wait_for_history(ring):
-    """The status has no step between saves, since the program does not call floe_should_save."""
-    path = ring.directory / "history"
-    size = path.stat().st_size if path.exists() else 0
-    wait_until(lambda: path.exists() and path.stat().st_size > size, "the history grows")
-
-
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
 @pytest.mark.parametrize("options", [(), ("--save-check", RING_CHECK)], ids=["default", "check"])
 def test_program_survives_a_checkpoint_a_detach_and_a_power_cut(cluster, ring, options):
@@ -24,7 +17,7 @@ def test_program_survives_a_checkpoint_a_detach_and_a_power_cut(cluster, ring, o
     ring.start("--save-signal=USR1", *options, mode="signal")
     steps = [ring.wait_for_events("start", 1)]
     for command in ["checkpoint"], ["detach", "2"], ["freeze"]:
-        wait_for_history(ring)
+        ring.wait_for_history()
         assert cluster.run_json(*command).get("interrupted_jobs", []) == []
         if command == ["freeze"]:
             cluster.cut_power()
@@ -38,15 +31,24 @@ def test_program_survives_a_checkpoint_a_detach_and_a_power_cut(cluster, ring, o
 def test_save_of_different_steps_never_counts(cluster, ring):
     cluster.create(3, checkpoint_interval="off")
     ring.start("--save-signal=USR1", "--save-check", RING_CHECK, mode="signal")
-    wait_for_history(ring)
+    ring.wait_for_history()
     cluster.run("checkpoint")
     saved_step = ring.wait_for_events("start", 2)
-    wait_for_history(ring)
+    ring.wait_for_history()
     ring.set_file("skew")
     assert "and rank 3 saved step" in cluster.run_json("checkpoint", exit_code=1)["reason"]
     ring.set_file("skew", False)
     assert ring.wait_for_events("start", 3) == saved_step
     assert f"returns to its save of step {saved_step}" in ring.finish()["stderr"]
+
+
+def test_save_of_ranks_that_do_not_agree_never_counts_without_a_check(cluster, ring):
+    cluster.create(3, checkpoint_interval="off")
+    ring.start("--save-signal=USR1", mode="drift-signal")
+    ring.wait_for_history()
+    assert "without --save-check only rank 0 gets the signal" in cluster.run_json("checkpoint", exit_code=1)["reason"]
+    assert ring.wait_for_events("start", 2) == 0
+    assert "returns to its start" in ring.finish()["stderr"]
 
 
 @pytest.mark.parametrize(
@@ -59,7 +61,9 @@ def test_save_of_different_steps_never_counts(cluster, ring):
 )
 def test_incomplete_save_never_counts(cluster, handler, reason):
     cluster.create(2, checkpoint_interval="off")
-    script = 'trap "$0" USR1; echo ready; while :; do sleep 0.05; done'
+    # The ranks agree through a file beside the restart directory of rank 0.
+    script = """flag=${FLOE_RESTART_DIRECTORY%-*}-0/flag; trap 'touch "$flag"' USR1; echo ready
+    until [ -e "$flag" ]; do sleep 0.05; done; eval "$0"; sleep 1000"""
     options = ["--name=model", "--ranks=2", "--state-size=1kB", "--save-signal=usr1", "--background"]
     cluster.run("mpirun", *options, "--", "sh", "-c", script, handler)
     wait_until(lambda: "ready" in cluster.run("logs", "model").stdout, "the ranks run")

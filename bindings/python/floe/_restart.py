@@ -1,5 +1,6 @@
 """The restart files of a rank of `floe mpirun`."""
 
+import ctypes
 import functools
 import os
 from pathlib import Path
@@ -35,7 +36,8 @@ def complete_save(is_valid: bool = True) -> None:
     is_flushed = False
     try:
         flush_streams()
-        _get_file_buffers().flush_files()
+        descriptors = _get_file_buffers().flush_files()
+        library.floe_set_flushed_descriptors((ctypes.c_int * len(descriptors))(*descriptors), len(descriptors))
         is_flushed = True
     finally:
         status = library.floe_complete_save(bool(is_valid) and is_flushed)  # The other ranks wait for this one.

@@ -135,7 +135,7 @@ void search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*,
 }  // namespace
 
 // The search omits large mappings. So a stream with no owner counts as unused only in a program without C++ streams.
-std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams) {
+std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams, bool ignores_threads) {
   std::erase_if(address_by_stream_, [&](const auto& entry) {
     return !streams.contains(entry.first) ||
            (entry.second != 0 && load_word(entry.second) != reinterpret_cast<uintptr_t>(entry.first));
@@ -156,7 +156,7 @@ std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams) {
   std::optional<bool> has_other_threads;
   for (const auto& [stream, address] : address_by_stream_) {
     if (address != 0 && !has_other_threads) {
-      has_other_threads = has_other_program_threads();
+      has_other_threads = !ignores_threads && has_other_program_threads();
     }
     if (address == 0 ? !is_symbol_imported("filebuf", "/libstdc++") && !is_symbol_imported("fstream", "/libstdc++")
                      : !*has_other_threads && flush_owner(address)) {

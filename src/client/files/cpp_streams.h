@@ -11,8 +11,9 @@ namespace floe {
 class CppStreams {
  public:
   /// `streams` have never used their buffers, so each belongs to a C++ stream or has no data. Returns the descriptors
-  /// of those that are known to hold no data afterwards.
-  std::set<int> flush_owners(const std::set<FILE*>& streams);
+  /// of those that are known to hold no data afterwards. Without `ignores_threads`, it flushes none if the program has
+  /// other threads.
+  std::set<int> flush_owners(const std::set<FILE*>& streams, bool ignores_threads);
 
  private:
   /// The addresses at which the objects store each stream. It is 0 if none was found.

@@ -14,6 +14,8 @@
 #include <map>
 
 #include "client/files/file_buffers.h"
+#include "client/files/fortran_units.h"
+#include "client/files/hdf5_files.h"
 #include "client/files/netcdf_datasets.h"
 #include "client/files/program_threads.h"
 #include "client/interception/file_kinds.h"
@@ -113,7 +115,7 @@ bool FileFlusher::may_have_files() const {
 }
 
 // Each binding flushes its own buffers of stdout and stderr after a step.
-std::set<int> FileFlusher::flush_streams() {
+std::set<int> FileFlusher::flush_streams(bool ignores_threads) {
   std::set<int> descriptors;
   std::set<FILE*> unused_streams;
   visit_c_streams([&](FILE* stream) {
@@ -126,7 +128,7 @@ std::set<int> FileFlusher::flush_streams() {
       descriptors.insert(::fileno_unlocked(stream));
     }
   });
-  descriptors.merge(cpp_streams_.flush_owners(unused_streams));
+  descriptors.merge(cpp_streams_.flush_owners(unused_streams, ignores_threads));
   return descriptors;
 }
 
@@ -137,17 +139,25 @@ bool FileFlusher::flush_binding_file(int descriptor) const {
          errno != EFBIG && errno != EIO;
 }
 
-FlushedFiles FileFlusher::flush_files() {
+FlushedFiles FileFlusher::flush_rank_files() {
+  std::set<std::string> hdf5_paths;
+  const bool are_hdf5_files_flushed = flush_hdf5_files(hdf5_paths);
+  FlushedFiles result = flush_files(true, std::move(hdf5_paths), flush_fortran_units());
+  result.has_unflushed_dataset |= !are_hdf5_files_flushed;
+  return result;
+}
+
+FlushedFiles FileFlusher::flush_files(bool ignores_threads, std::set<std::string> dataset_paths,
+                                      const std::set<int>& unit_descriptors) {
   const std::map<std::string, OpenFile> files = list_regular_files("/proc/self");
   FlushedFiles result;
-  std::set<std::string> dataset_paths;
   if (has_open_datasets()) {
-    result.has_unflushed_dataset = has_other_program_threads() || !flush_datasets(dataset_paths);
+    result.has_unflushed_dataset = (!ignores_threads && has_other_program_threads()) || !flush_datasets(dataset_paths);
     result.has_hidden_dataset = std::cmp_greater(
         count_open_datasets(),
         std::ranges::count_if(files, has_dataset_signature, [](const auto& entry) { return entry.second; }));
   }
-  const std::set<int> stream_descriptors = flush_streams();
+  const std::set<int> stream_descriptors = flush_streams(ignores_threads);
   for (const auto& [path, file] : files) {
     const auto is_flushed = [&](int descriptor) {
       return flushed_descriptors_.contains(descriptor) ||
@@ -157,7 +167,8 @@ FlushedFiles FileFlusher::flush_files() {
     if (!file.descriptors.empty() &&
         (std::ranges::all_of(file.descriptors, is_flushed) ||
          (file.links.size() == 1 && !stream_descriptors.contains(file.descriptors.front()) &&
-          (dataset_paths.contains(path) || flush_binding_file(file.descriptors.front()))))) {
+          (dataset_paths.contains(path) || unit_descriptors.contains(file.descriptors.front()) ||
+           flush_binding_file(file.descriptors.front()))))) {
       result.paths.push_back(path);
     }
   }

@@ -35,16 +35,25 @@ class FileFlusher {
   /// False if `flush_files` would flush nothing. It makes no system call.
   bool may_have_files() const;
   /// Omits a file whose flush fails, and one for which another library or a child process may still hold data.
-  FlushedFiles flush_files();
+  FlushedFiles flush_files() { return flush_files(false, {}, {}); }
+  /// The same at a save of an MPI rank, which no exit follows, so it flushes HDF5 files too. MPI has threads of its
+  /// own, so the program must keep its others from using its files.
+  FlushedFiles flush_rank_files();
 
  private:
+  /// The caller has flushed the files of `dataset_paths` and of `unit_descriptors`.
+  FlushedFiles flush_files(bool ignores_threads, std::set<std::string> dataset_paths,
+                           const std::set<int>& unit_descriptors);
   /// Returns the descriptors of the C and C++ streams that are flushed.
-  std::set<int> flush_streams();
+  std::set<int> flush_streams(bool ignores_threads);
   bool flush_binding_file(int descriptor) const;
 
   floe_file_flusher binding_flusher_ = nullptr;
   std::set<int> flushed_descriptors_;
   CppStreams cpp_streams_;
 };
+
+/// The one that the bindings configure.
+FileFlusher& get_file_flusher();
 
 }  // namespace floe

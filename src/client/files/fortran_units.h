@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 namespace floe {
 
 /// Writes what gfortran's runtime has buffered for stdout and for the regular files that are open for writing.
-void flush_fortran_units();
+/// Returns the descriptors of their files.
+std::set<int> flush_fortran_units();
 
 }  // namespace floe

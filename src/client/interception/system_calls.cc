@@ -3,11 +3,9 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 
 #include <atomic>
 #include <cerrno>
-#include <climits>
 #include <cstring>
 
 #include "client/files/closing_writes.h"
@@ -33,7 +31,6 @@ constexpr long kMaxErrorNumber = 4095;
 
 std::atomic<bool> is_intercepting = false;
 std::atomic<bool> can_kernel_fault = false;
-std::atomic<bool> are_socket_writes_exempt = false;
 
 long dispatch_call(const SystemCall& call) {
   if (is_forbidden_memory_call(call)) {
@@ -245,20 +242,9 @@ Result<> start_interception() {
 
 void stop_interception() { is_intercepting = false; }
 
-void exempt_socket_writes() { are_socket_writes_exempt = true; }
-
 long run_system_call(const SystemCall& call) {
   if (call.number == SYS_rt_sigprocmask) {
     return run_signal_mask_call(call);
-  }
-  if (call.number == SYS_writev && are_socket_writes_exempt && call.arguments[2] > 0 && call.arguments[2] <= IOV_MAX) {
-    const msghdr message{.msg_iov = call.get_pointer<iovec>(1), .msg_iovlen = static_cast<size_t>(call.arguments[2])};
-    SystemCall socket_call = call;
-    socket_call.number = SYS_sendmsg;
-    socket_call.arguments = {call.arguments[0], reinterpret_cast<long>(&message)};
-    if (const long result = run_system_call(socket_call); result != -ENOTSOCK) {
-      return result;
-    }
   }
   const int saved_errno = errno;
   long result = 0;

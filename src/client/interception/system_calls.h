@@ -15,9 +15,6 @@ Result<> start_interception();
 /// Makes `run_system_call` pass every call to the kernel unchanged. Async-signal-safe.
 void stop_interception();
 
-/// From now on, `writev` on a socket becomes `sendmsg`, which does the same but which the node does not observe.
-void exempt_socket_writes();
-
 /// Like `enter_kernel`, but a call with a region pointer uses a bounce buffer or is refused.
 long run_system_call(const SystemCall& call);
 

@@ -7,11 +7,8 @@
 #include <iostream>
 
 #include "client/client.h"
-#include "client/files/cpp_streams.h"
 #include "client/files/file_buffers.h"
-#include "client/files/fortran_units.h"
-#include "client/files/netcdf_datasets.h"
-#include "client/interception/system_calls.h"
+#include "client/files/file_flusher.h"
 #include "client/tasks/mpi_progress.h"
 #include "ipc/rank_control.h"
 
@@ -45,7 +42,6 @@ Rank load_rank() {
     fmt::print(stderr, "floe: {}\n", control.error().message);
     std::_Exit(EXIT_FAILURE);
   }
-  exempt_socket_writes();  // Open MPI sends each message over TCP with writev.
   return {.control = *control, .directory = directory};
 }
 
@@ -66,22 +62,21 @@ void wait_for_agent(RankControl& control, const auto& is_over, const auto& make_
 }
 
 /// The process may be killed after the save, and a restore keeps exactly what its files hold now.
-Result<> flush_rank_files() {
-  flush_fortran_units();
-  std::set<std::string> dataset_paths;
-  const bool are_datasets_flushed = !has_open_datasets() || flush_datasets(dataset_paths);
-  flush_unclosed_streams();
+Result<> flush_open_files(RankControl& control) {
   std::cout.flush();
   std::clog.flush();
-  FLOE_RETURN_IF_ERROR(flush_c_streams());
-  return are_datasets_flushed ? Result<>(Ok{}) : Error{ErrorCode::kSystem, "cannot flush an open NetCDF dataset"};
+  const Result<> streams = flush_c_streams();
+  const FlushedFiles files =
+      get_file_flusher().flush_rank_files();  // Even after a failure, since it may be collective.
+  ipc::store_flushed_paths(control, files.paths);
+  return files.has_unflushed_dataset ? Error{ErrorCode::kSystem, "cannot flush an open NetCDF or HDF5 file"} : streams;
 }
 
 Result<> complete_save(Rank& rank, std::string_view failure) {
   if (!std::exchange(rank.is_saving, false)) {
     return Error{ErrorCode::kInvalidArgument, "floe_complete_save must follow a nonzero answer of floe_should_save"};
   }
-  if (const Result<> flushed = flush_rank_files(); !flushed) {
+  if (const Result<> flushed = flush_open_files(*rank.control); !flushed) {
     rank.failure = flushed.error().message;
   }
   RankControl& control = *rank.control;

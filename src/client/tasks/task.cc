@@ -132,6 +132,8 @@ Result<> run_collective(const floe_task* task, std::span<double> values, wire::C
 
 }  // namespace
 
+FileFlusher& get_file_flusher() { return get_task_state().runner.get_file_flusher(); }
+
 bool has_run_task() { return get_task_state().has_run; }
 
 }  // namespace floe
@@ -185,13 +187,10 @@ void floe_fail_cut_callback(const floe_task* task) {
   }
 }
 
-void floe_set_file_flusher(floe_file_flusher flusher) {
-  floe::get_task_state().runner.get_file_flusher().set_binding_flusher(flusher);
-}
+void floe_set_file_flusher(floe_file_flusher flusher) { floe::get_file_flusher().set_binding_flusher(flusher); }
 
 void floe_set_flushed_descriptors(const int* descriptors, size_t count) {
-  floe::get_task_state().runner.get_file_flusher().set_flushed_descriptors(
-      {descriptors, descriptors == nullptr ? 0 : count});
+  floe::get_file_flusher().set_flushed_descriptors({descriptors, descriptors == nullptr ? 0 : count});
 }
 
 floe_step_result floe_call_step_procedure(const floe_task* task, void* procedure) {

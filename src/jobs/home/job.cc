@@ -234,7 +234,8 @@ void Job::advance_stopped_job() {
     if (!is_listing_files_) {
       close_files().detach();
     }
-  } else if (home_.is_holding_job(*record_.request) || (home_.is_locked && runtime_.needs_launch)) {
+  } else if ((home_.is_holding_job(*record_.request) && !must_save_again()) ||
+             (home_.is_locked && runtime_.needs_launch)) {
     if (!cluster_.is_holding_for_checkpoint()) {
       launch_check_expiry_.reset();
     }
@@ -393,6 +394,7 @@ void Job::handle_event(const wire::TaskEventT& event) {
       handle_file_event(event);
       break;
     case wire::TaskEventKind::kRanksAdvanced:
+    case wire::TaskEventKind::kRanksContinued:
     case wire::TaskEventKind::kSaveCompleted:
     case wire::TaskEventKind::kSaveUnchanged:
     case wire::TaskEventKind::kSaveFailed:

@@ -68,7 +68,8 @@ class Job : public AsyncScope {
   uint64_t get_readable_output_end() const { return std::min(output_.get_end_offset(), standby_.get_output_limit()); }
   /// Whether a cut can save the job as it is.
   bool is_stopped() const {
-    return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_close_files();
+    return runtime_.is_stopped && !start_timer_.is_pending() && !callback_timer_.is_pending() && !must_close_files() &&
+           !must_save_again();
   }
   /// Whether a checkpoint need not wait for the job, because it has run without reading or changing the space.
   bool can_save_as_unstarted() const;
@@ -131,6 +132,8 @@ class Job : public AsyncScope {
   Future<> measure_files(Duration timeout);
   /// Fixes the FileVersion for that `capture_record`, or learns which files are still open. Never fails.
   Future<> prepare_file_capture(Duration timeout);
+  /// Has the hosts delete the logs that no retained cut needs.
+  void expire_undo_logs();
   /// The files whose buffers that capture may lack.
   std::vector<std::string> list_unflushed_files() const;
   /// Records the versions of the files that a restore will truncate. No job may start before it completes. Never fails.
@@ -355,8 +358,6 @@ class Job : public AsyncScope {
   /// Ends the processes that have files open.
   Future<> close_files();
   void capture_file_version(wire::JobRecordT& record) const;
-  /// Has the hosts delete the logs that no retained cut needs.
-  void expire_undo_logs();
   /// It has no timeout, since a rollback that took effect after the launch would remove new records.
   Future<> roll_back_files(std::vector<NodeId> hosts);
   /// Returns the paths that are not restored.
@@ -372,6 +373,10 @@ class Job : public AsyncScope {
   bool is_past_save() const;
   /// Whether a stopped job loses no work if its processes end.
   bool can_end_processes() const;
+  /// As in YieldRequest.
+  bool may_ranks_continue() const;
+  /// Whether the job has stopped for a checkpoint, its ranks have continued, and a freeze now needs a later save.
+  bool must_save_again() const;
   void handle_save_event(const wire::TaskEventT& event);
   /// Called at the end of each step.
   void end_save_attempt();

@@ -205,6 +205,7 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   runtime_.has_neighbors = false;
   if (record_.saves) {
     record_.saves->stop_outcome = wire::SaveOutcome::kNone;
+    record_.saves->continued_version = 0;
   }
   notify_if_output_unblocked();
   const AsyncMutex::Lock lock = co_await host_mutex_.lock();

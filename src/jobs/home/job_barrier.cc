@@ -59,6 +59,7 @@ void Job::release_stopped_job() {
   record_.is_file_version_stale = !record_.saves;
   if (record_.saves) {
     record_.saves->stop_outcome = wire::SaveOutcome::kNone;
+    record_.saves->continued_version = 0;
   }
   file_closing_ = FileClosing::kNotDone;
   unflushed_files_.clear();

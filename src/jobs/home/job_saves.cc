@@ -3,6 +3,10 @@
 // Each step ends with an attempt to save the ranks, which then wait for the next step, and the job always stops there.
 // A completed save fixes the job's FileVersion and the sizes of its append-only files. So a cut at any instant holds
 // the last completed save with the files of that save, and no process has to end for it.
+//
+// For a checkpoint the ranks instead *continue* once they have written their files. Their hosts then log their writes
+// under the next version, and withhold their output until the next step. So the stopped job is still that of the save,
+// but its processes cannot end without losing work.
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -29,8 +33,20 @@ FileVersion Job::get_file_version() const {
 SaveOutcome Job::get_stop_outcome() const { return record_.saves ? record_.saves->stop_outcome : SaveOutcome::kNone; }
 
 bool Job::is_past_save() const {
-  return record_.saves &&
-         (get_stop_outcome() == SaveOutcome::kNone ? !runtime_.is_stopped : get_stop_outcome() != SaveOutcome::kSaved);
+  return record_.saves && (record_.saves->continued_version != 0 ||
+                           (get_stop_outcome() == SaveOutcome::kNone ? !runtime_.is_stopped
+                                                                     : get_stop_outcome() != SaveOutcome::kSaved));
+}
+
+// The sizes of append-only files are measured only once the job has stopped.
+bool Job::may_ranks_continue() const {
+  return record_.saves && record_.append_files.empty() && !record_.request->replaces_processes &&
+         !runtime_.is_pause_requested && !runtime_.is_rebalance_requested;
+}
+
+bool Job::must_save_again() const {
+  return record_.saves && record_.saves->continued_version != 0 && record_.state == wire::JobState::kRunning &&
+         home_.is_holding_job(*record_.request) && !cluster_.is_holding_for_checkpoint();
 }
 
 bool Job::can_end_processes() const { return !is_past_save() || record_.request->replaces_processes; }
@@ -49,6 +65,12 @@ void Job::handle_save_event(const wire::TaskEventT& event) {
   if (event.kind == wire::TaskEventKind::kSaveFailed) {
     saves.reported_outcome = SaveOutcome::kFailed;
     saves.failure = event.text;
+    return;
+  }
+  if (event.kind == wire::TaskEventKind::kRanksContinued) {
+    count_probe<"jobs.ranks_continued">();
+    saves.continued_version = event.step_index;
+    saves.last_file_version = std::max(saves.last_file_version, saves.continued_version);
     return;
   }
   if (event.kind == wire::TaskEventKind::kSaveUnchanged) {
@@ -77,7 +99,10 @@ void Job::end_save_attempt() {
     saves.has_saved = true;
     saves.saved_step_index = saves.rank_step_index;
     saves.failure.clear();
-    record_.file_version = saves.last_file_version = get_file_version() + 2;
+    if (saves.continued_version == 0) {
+      saves.last_file_version = get_file_version() + 2;
+    }
+    record_.file_version = saves.continued_version != 0 ? saves.continued_version : saves.last_file_version;
     for (const auto& file : record_.append_files) {
       file->is_size_current = file->must_truncate;
     }
@@ -121,7 +146,8 @@ void Job::capture_saves(wire::JobRecordT& record) const {
     return;
   }
   wire::SaveRecordT& saves = *record.saves;
-  if (record.state == wire::JobState::kRunning && is_past_save() && !can_save_as_unstarted()) {
+  if (record.state == wire::JobState::kRunning && is_past_save() && get_stop_outcome() != SaveOutcome::kSaved &&
+      !can_save_as_unstarted()) {
     count_probe<"jobs.cut_holds_earlier_save">();
     saves.is_behind = get_stop_outcome() != SaveOutcome::kUnchanged;
     saves.rank_step_index = saves.saved_step_index;
@@ -129,6 +155,7 @@ void Job::capture_saves(wire::JobRecordT& record) const {
   record.repeats_step = saves.is_behind;
   saves.last_file_version = get_file_version();
   saves.reported_outcome = saves.stop_outcome = SaveOutcome::kNone;
+  saves.continued_version = 0;
 }
 
 void Job::load_saves() {

@@ -116,7 +116,8 @@ void Job::send_yield_request(bool should_yield) {
   const wire::YieldRequestT request{.job_id = record_.id,
                                     .round = runtime_.round,
                                     .sequence = ++runtime_.yield_sequence,
-                                    .should_yield = should_yield};
+                                    .should_yield = should_yield,
+                                    .may_ranks_continue = may_ranks_continue()};
   for (const auto& [host, last_report_sequence] : hosts_) {
     send_to_host(host, request);
   }

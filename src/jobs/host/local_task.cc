@@ -12,6 +12,8 @@ namespace {
 
 /// Bounds the exit of a process whose threads never stop writing.
 constexpr uint32_t kMaxTimeoutCount = 30;
+/// A continued rank that has printed more waits for the next step.
+constexpr size_t kMaxWithheldOutputSize = size_t{1} << 20;
 
 /// No exit closes a `gzFile`, so a program that takes FLOE_STOPPED for an error leaves its file unfinished.
 bool is_gzip_file(const std::string& path) { return path.ends_with(".gz"); }
@@ -47,6 +49,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.local_task_count = local_task_count;
   command.append_files = request.append_files;
   command.files = files;
+  file_version_ = files.version;
   command.files.is_resumed = has_started_;
   command.files.follows_trial = has_checked_start_;
   command.files.trial_paths = trial_files_.created_paths;
@@ -77,9 +80,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   }
   TaskCallbacks callbacks;
   callbacks.on_read_start = [this] { ++segment_->get_slot(index_).output_read_count; };
-  callbacks.on_output = [this](bool is_stderr, std::string_view text) {
-    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
-  };
+  callbacks.on_output = [this](bool is_stderr, std::string_view text) { report_output(is_stderr, text); };
   callbacks.on_exit = [this, &launcher, job_id, &request, &files, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
     fails_when_stopped_ |= is_trial_ending_ && !status.is_success();
@@ -101,7 +102,10 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
     std::exchange(on_exit, nullptr)();
   };
   callbacks.is_retired = [this] { return stage_ == Stage::kRetired || is_trial_ending_; };
-  callbacks.wait_for_capacity = [this] { return reports_.wait_for_capacity(); };
+  callbacks.wait_for_capacity = [this] {
+    return withheld_output_ && withheld_output_->byte_count > kMaxWithheldOutputSize ? withheld_output_->released.wait()
+                                                                                     : reports_.wait_for_capacity();
+  };
   Result<std::unique_ptr<TaskProcess>> process = launcher.launch(command, std::move(callbacks));
   if (!process) {
     report_failure(fmt::format("could not be started ({})", process.error().message));
@@ -119,6 +123,24 @@ void LocalTask::drain_output() {
   if (process_) {
     process_->drain_output();
     report_file_events();
+  }
+}
+
+void LocalTask::report_output(bool is_stderr, std::string_view text) {
+  if (withheld_output_) {
+    withheld_output_->chunks.push_back({.is_stderr = is_stderr, .text = std::string(text)});
+    withheld_output_->byte_count += text.size();
+  } else {
+    reports_.push_event(index_, is_stderr ? wire::TaskEventKind::kStderr : wire::TaskEventKind::kStdout, text);
+  }
+}
+
+void LocalTask::release_withheld_output() {
+  if (std::optional<WithheldOutput> output = std::exchange(withheld_output_, std::nullopt)) {
+    for (const wire::OutputChunkT& chunk : output->chunks) {
+      report_output(chunk.is_stderr, chunk.text);
+    }
+    output->released.notify_all();
   }
 }
 
@@ -142,9 +164,11 @@ void LocalTask::report_file_events() {
 bool LocalTask::has_open_dataset() const { return segment_->get_slot(index_).has_open_dataset; }
 
 void LocalTask::set_file_version(FileVersion version) {
+  file_version_ = version;
   if (process_) {
     process_->set_file_version(version);
   }
+  release_withheld_output();
 }
 
 OpenFiles LocalTask::list_open_files() const {
@@ -209,6 +233,7 @@ void LocalTask::start_kill_timer(Duration idle_time) {
 }
 
 void LocalTask::retire_process(bool must_kill) {
+  release_withheld_output();
   if (has_callback_failed_ && stage_ == Stage::kStepping) {
     report_failure("failed in its cut callback");
   }
@@ -227,6 +252,7 @@ void LocalTask::retire_process(bool must_kill) {
 }
 
 void LocalTask::report_exit(ExitStatus status) {
+  release_withheld_output();
   report_file_events();
   for (const std::string& path : closing_files_.paths) {
     if (status.signal != 0 || status.has_killed_filter || (!status.is_success() && is_gzip_file(path))) {
@@ -394,30 +420,37 @@ Future<> LocalTask::report_connection() {
   return reports_.flush_events();
 }
 
-Future<> LocalTask::handle_rank_report(const wire::ReportRanksRequestT& report) {
-  if (stage_ != Stage::kStepping || report.outcome > wire::SaveOutcome::MAX || !(report.save_seconds >= 0)) {
+Future<wire::ReportRanksReplyT> LocalTask::handle_rank_report(const wire::ReportRanksRequestT& report,
+                                                              bool may_ranks_continue) {
+  if (stage_ != Stage::kStepping || !process_ || report.outcome > wire::SaveOutcome::MAX ||
+      !(report.save_seconds >= 0)) {
     return make_error(ErrorCode::kInvalidArgument, "task {} is not inside a step, or its report is invalid", index_);
   }
   save_delay_ = from_seconds(std::min(report.save_seconds, to_seconds(24h)));
   save_bytes_ = report.save_bytes;
   drain_output();
-  if (report.outcome == wire::SaveOutcome::kSaved && process_) {
-    for (const std::string& path : process_->list_open_files({}).paths) {
-      if (has_compressed_suffix(path)) {  // It is complete only once it is closed.
+  if (report.is_written) {
+    for (const std::string& path : process_->list_open_files(report.flushed_paths).paths) {
+      if (path != "/dev/stdout") {
         reports_.push_new_event(index_, wire::TaskEventKind::kFileDamaged, path);
       }
     }
   }
-  if (index_ != 0) {
-    return Ok{};
+  if (report.continues_ranks && !withheld_output_) {
+    withheld_output_.emplace();
+    process_->set_file_version(file_version_ + 2);
+    if (index_ == 0) {
+      reports_.push_event(index_, wire::TaskEventKind::kRanksContinued, {}, file_version_ + 1);
+    }
   }
-  if (report.outcome != wire::SaveOutcome::kNone) {
+  if (index_ == 0 && report.outcome != wire::SaveOutcome::kNone) {
     const int kind = static_cast<int>(wire::TaskEventKind::kRanksAdvanced) + static_cast<int>(report.outcome);
     reports_.push_event(index_, static_cast<wire::TaskEventKind>(kind), report.failure, report.step_index);
-  } else if (report.has_step && std::exchange(reported_rank_step_, report.step_index) != report.step_index) {
+  } else if (index_ == 0 && report.has_step &&
+             std::exchange(reported_rank_step_, report.step_index) != report.step_index) {
     reports_.push_event(index_, wire::TaskEventKind::kRanksAdvanced, {}, report.step_index);
   }
-  return Ok{};
+  return wire::ReportRanksReplyT{.may_ranks_continue = may_ranks_continue};
 }
 
 void LocalTask::start_cut_callback() {

@@ -42,6 +42,7 @@ class LocalTask {
   bool is_stepping() const { return stage_ == Stage::kStepping; }
   /// Reports the output and the FileEvents so far.
   void drain_output();
+  /// Also ends the withholding of a continued rank's output.
   void set_file_version(FileVersion version);
   /// Empty unless the task has begun its steps and may run another.
   OpenFiles list_open_files() const;
@@ -66,7 +67,7 @@ class LocalTask {
   Future<> handle_end_request(const std::string& failure_cause);
   Future<> handle_drain_request(bool must_reach_home);
   Future<> report_connection();
-  Future<> handle_rank_report(const wire::ReportRanksRequestT& report);
+  Future<wire::ReportRanksReplyT> handle_rank_report(const wire::ReportRanksRequestT& report, bool may_ranks_continue);
   // As in the last such report.
   Duration get_save_delay() const { return save_delay_; }
   std::optional<uint64_t> get_save_bytes() const { return save_bytes_; }
@@ -91,6 +92,12 @@ class LocalTask {
     Promise<wire::JoinGroupReplyT> reply;
   };
 
+  struct WithheldOutput {
+    std::vector<wire::OutputChunkT> chunks;
+    size_t byte_count = 0;
+    Condition released;
+  };
+
   /// The last step that the task has begun, or its assigned step.
   uint64_t get_step_index() const;
   void mark_joined();
@@ -98,6 +105,8 @@ class LocalTask {
   bool has_open_dataset() const;
   /// `idle_time` has passed since the last write to a file.
   void start_kill_timer(Duration idle_time = {});
+  void report_output(bool is_stderr, std::string_view text);
+  void release_withheld_output();
   void report_file_events();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
@@ -139,6 +148,10 @@ class LocalTask {
   Duration save_delay_{};
   std::optional<uint64_t> save_bytes_;
   std::optional<uint64_t> reported_rank_step_;
+  /// The version under which the process's writes were logged at its launch, or at the last release.
+  FileVersion file_version_ = 0;
+  /// Set from when the rank has continued past a save until the next step, since the cut of that save must not hold it.
+  std::optional<WithheldOutput> withheld_output_;
   TimePoint done_time_;
   std::optional<Promise<>> start_reply_;
   std::optional<PendingJoin> join_;

@@ -70,6 +70,10 @@ class TaskGroup : public AsyncScope, private PhaseSource, private CollectiveExch
   /// 0 unless it is an MPI job.
   uint64_t sum_save_bytes() const;
   bool is_yield_requested() const { return yield_request_ && yield_request_->should_yield; }
+  /// An alarm may have followed the home's request.
+  bool may_ranks_continue() const {
+    return is_yield_requested() && yield_request_->may_ranks_continue && cluster_.is_holding_for_checkpoint();
+  }
 
  private:
   /// By task index.

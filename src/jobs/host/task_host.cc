@@ -159,8 +159,12 @@ void TaskHost::serve_task_requests() {
   serve_task_request<wire::EndTaskRequestT>([this](LocalTask& task, ClientId /*client*/, const auto& request) {
     return end_task(task, request.failure_cause);
   });
-  serve_task_request<wire::ReportRanksRequestT>(
-      [](LocalTask& task, ClientId /*client*/, const auto& request) { return task.handle_rank_report(request); });
+  serve_task_request<wire::ReportRanksRequestT>([this](LocalTask& task, ClientId /*client*/, const auto& request) {
+    return task.handle_rank_report(request, std::ranges::any_of(groups_, [&](const auto& entry) {
+                                     return entry.second->find_task(request.token) == &task &&
+                                            entry.second->may_ranks_continue();
+                                   }));
+  });
   serve_task_request<wire::DrainOutputRequestT>([](LocalTask& task, ClientId /*client*/, const auto& request) {
     return task.handle_drain_request(request.must_reach_home);
   });
