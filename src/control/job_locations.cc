@@ -96,6 +96,25 @@ std::vector<std::string> list_changed_groups(const ClusterRecord& record, const 
 }
 
 // A cut that is being saved holds the other job as finished only if the base cut does.
+bool is_group_empty(const ClusterRecord& record, const std::string& group) {
+  return group != kDefaultGroup && std::ranges::count(record.regions, group, &wire::RegionT::group) == 0 &&
+         std::ranges::all_of(record.job_locations, [&](const auto& location) {
+           if (location->group != group) {
+             return true;
+           }
+           const wire::JobSummaryT* saved = find_base_cut_job(record, group, location->name);
+           return saved != nullptr && saved->id == location->job_id && saved->is_removed;
+         });
+}
+
+bool can_delete_removed_job(const ClusterRecord& record, const std::string& group, uint64_t job_id) {
+  return is_group_empty(record, group) && !has_unsaved_state(record, group) &&
+         std::ranges::none_of(record.cuts, [&](const auto& cut) {
+           return std::ranges::any_of(cut->jobs,
+                                      [&](const auto& job) { return job->id == job_id && !job->is_removed; });
+         });
+}
+
 Result<> check_job_name_unclaimed(const ClusterRecord& record, const std::string& name, const std::string& group) {
   const wire::JobLocationT* location = find_job_location(record, name);
   for (const std::string& other_group : list_groups(record)) {

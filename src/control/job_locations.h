@@ -17,6 +17,11 @@ bool holds_job_progress(const ClusterRecord& record, NodeId node);
 /// of these groups.
 std::vector<std::string> list_changed_groups(const ClusterRecord& record, const std::vector<NodeId>& nodes);
 
+/// Whether a named group has no region, and no job but those that its base cut holds as removed.
+bool is_group_empty(const ClusterRecord& record, const std::string& group);
+/// Whether the home of a removed job can delete it, so that its empty group expires. No retained cut needs the job.
+bool can_delete_removed_job(const ClusterRecord& record, const std::string& group, uint64_t job_id);
+
 /// Fails with kConflict unless a new job of `group` may take `name`, which no restore gives to another group's job.
 Result<> check_job_name_unclaimed(const ClusterRecord& record, const std::string& name, const std::string& group);
 

@@ -612,6 +612,10 @@ bool Participant::is_job_in_abandoned_cut(uint64_t job_id) const {
   return has_abandoned_job(replica_.get_record(), [&](const auto& job) { return needs_files(*job, job_id); });
 }
 
+bool Participant::can_delete_removed_job(const std::string& group, uint64_t job_id) const {
+  return floe::can_delete_removed_job(replica_.get_record(), group, job_id);
+}
+
 uint64_t Participant::find_oldest_file_version(uint64_t job_id) const {
   uint64_t version = UINT64_MAX;
   for (const auto& cut : replica_.get_record().cuts) {

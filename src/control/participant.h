@@ -98,6 +98,7 @@ class Participant : public AsyncScope, private JobCluster {
   Result<> check_new_job(const wire::RunJobRequestT& request) const override;
   bool is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) const override;
   bool is_job_in_abandoned_cut(uint64_t job_id) const override;
+  bool can_delete_removed_job(const std::string& group, uint64_t job_id) const override;
   uint64_t find_oldest_file_version(uint64_t job_id) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }

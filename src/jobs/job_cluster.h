@@ -104,6 +104,8 @@ class JobCluster {
   virtual bool is_job_in_abandoned_cut(uint64_t /*job_id*/) const { return false; }
   /// The lowest `file_version` with which a retained cut holds the job as running, paused or done, or else UINT64_MAX.
   virtual uint64_t find_oldest_file_version(uint64_t /*job_id*/) const { return 0; }
+  /// As the function of that name in control/job_locations.h.
+  virtual bool can_delete_removed_job(const std::string& /*group*/, uint64_t /*job_id*/) const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an
   /// error; until then the job is at the boundary before step 0.
   virtual Future<> checkpoint_new_job(const std::string& group) = 0;

@@ -287,3 +287,21 @@ def test_cuts_show_their_time_cause_and_groups(cluster):
     assert all(start_seconds <= cut["unix_seconds"] <= time.time() for cut in cuts)
     local_time = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(cuts[-1]["unix_seconds"]))
     assert f"{local_time} (alarm), groups default, ocean, " in cluster.run("cuts").stdout
+
+
+def test_removal_of_its_last_job_frees_a_group(cluster, tmp_path):
+    cluster.create(3, node_timeout="5s", checkpoint_interval="200ms")
+    for name, script in ("done", "true"), ("failed", "false"), ("kept", "true"):
+        command = ["sh", "-c", f"echo > {tmp_path / name}; {script}"]
+        cluster.run("run", f"--name={name}", f"--group={name}", "--tasks=1", "--", *command, exit_code=None)
+    for name in "done", "failed":
+        cluster.run("remove", name)
+
+    def are_groups_removed():
+        cluster.run("checkpoint", "--group=default")  # Only another group's cut removes one.
+        return set(get_last_cuts(cluster)) == {"default", "kept"}
+
+    wait_until(are_groups_removed, "the groups are removed")
+    cluster.cut_power()
+    assert [job["name"] for job in cluster.power_on()["jobs"]] == ["kept"]
+    cluster.run("run", "--name=done", "--group=failed", "--tasks=1", "--", "true")

@@ -191,12 +191,29 @@ void JobHome::set_locked(bool is_locked) {
   handle_cluster_change();
 }
 
+void JobHome::delete_removed_jobs() {
+  std::vector<std::string> names;
+  for (const auto& [name, job] : jobs_) {
+    const wire::JobRecordT& record = job->get_record();
+    if (record.is_removed && !state_.is_locked && is_recorded_home(name) &&
+        !cluster_.is_rolling_back(record.request->group) &&
+        cluster_.can_delete_removed_job(record.request->group, record.id)) {
+      job->expire_undo_logs();
+      names.push_back(name);
+    }
+  }
+  for (const std::string& name : names) {
+    remove_job(name).detach();
+  }
+}
+
 void JobHome::handle_cluster_change() {
   // Two nodes may each have created a job of one name. Only the one whose location was committed has run.
   absl::erase_if(jobs_, [this](const auto& entry) {
     const wire::JobLocationT* location = cluster_.find_job_location(entry.first);
     return location != nullptr && !is_recorded_home(entry.first) && !cluster_.is_rolling_back(location->group);
   });
+  delete_removed_jobs();
   for (const auto& [name, job] : jobs_) {
     // The record may omit a finished job from the cut's summary, so that a restore gives it no location.
     if (!state_.is_locked && !job->get_creation_time() && !is_recorded_home(name)) {

@@ -89,6 +89,8 @@ class JobHome : public AsyncScope {
   void resume_job(wire::AdoptJobRequestT request, bool is_changed);
   /// Erases a finished job and its location.
   Future<> remove_job(std::string name);
+  /// Deletes the removed jobs that alone keep a group in existence.
+  void delete_removed_jobs();
 
   // job_standby.cc: this node as a standby.
   Result<> store_job_copy(NodeId home, wire::StoreJobCopyRequestT request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
 #include "leader/cuts/cut_scheduler.h"

@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "control/job_locations.h"
 #include "env/metadata_store.h"
 #include "jobs/job_cluster.h"
 #include "leader/cuts/export_leases.h"
@@ -206,11 +207,6 @@ void add_cut(ClusterRecord& record, std::vector<wire::StoredCutT> parts) {
   }
   expire_cuts(record);
   limit_cut_list_size(record);
-}
-
-bool is_group_empty(const ClusterRecord& record, const std::string& group) {
-  return group != kDefaultGroup && std::ranges::count(record.regions, group, &wire::RegionT::group) == 0 &&
-         std::ranges::count(record.job_locations, group, &wire::JobLocationT::group) == 0;
 }
 
 bool is_group_unused(const ClusterRecord& record, const std::string& group) {

@@ -14,9 +14,7 @@ std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut, const s
 /// Makes each of `parts` the last cut of its group, and expires those that it replaces.
 void add_cut(ClusterRecord& record, std::vector<wire::StoredCutT> parts);
 
-/// Whether `group` is a named group without regions and jobs, which its retained cuts may still have.
-bool is_group_empty(const ClusterRecord& record, const std::string& group);
-/// Whether those cuts are empty too, and not pinned.
+/// Whether `is_group_empty`, and the group's retained cuts are empty too, and not pinned.
 bool is_group_unused(const ClusterRecord& record, const std::string& group);
 /// Removes the unused groups other than `kept_groups`, with their cuts.
 void remove_unused_groups(ClusterRecord& record, const std::vector<std::string>& kept_groups);
