@@ -39,3 +39,20 @@ groups:
         expr: max by (name) (floe_job_failed) == 1
         labels: {severity: warning}
         annotations: {summary: "Job {{ $labels.name }} is failed or interrupted."}
+      - alert: FloeJobStalled
+        expr: >-
+          (max by (name) (floe_job_seconds_since_step) > 1800 or max by (name) (floe_job_waiting) == 1)
+          and on () max(floe_state{state="running"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Job {{ $labels.name }} waits, or has ended no step for 30 minutes. See `floe status`."}
+      - alert: FloeJobPaused
+        expr: max by (name) (floe_job_paused) == 1
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "Job {{ $labels.name }} has been paused for an hour."}
+      - alert: FloePagesContended
+        expr: max(rate(floe_received_pages_total{kind="transfer"}[10m])) > 1000
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "Several nodes keep writing the same pages. `floe top --pages` names them."}

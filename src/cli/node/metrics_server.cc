@@ -7,6 +7,7 @@
 #include "cli/status/protection.h"
 #include "cli/status/status_command.h"
 #include "client/node_connection.h"
+#include "wire/metrics.fbs.h"
 
 namespace floe::cli {
 namespace {
@@ -59,8 +60,19 @@ std::string format_cluster_metrics(const wire::StatusReplyT& status) {
          format_metric("deadline_seconds", "The time that the power would last.", status.deadline_seconds) +
          format_metric("write_stall_seconds_total", "Time that writers stalled.", status.write_stall_seconds) +
          format_family("ups_on_battery", "1 during an outage.", power.ups, &wire::UpsReportT::is_on_battery) +
-         format_family("ups_silent", "1 if the server gives no data.", power.ups, &wire::UpsReportT::is_silent) +
-         format_family("job_step", "The job's step index.", status.jobs, &wire::JobSummaryT::step_index) +
+         format_family("ups_silent", "1 if the server gives no data.", power.ups, &wire::UpsReportT::is_silent);
+}
+
+std::string format_job_metrics(const wire::StatusReplyT& status) {
+  using Job = wire::JobSummaryT;
+  return format_family("job_step", "The job's step index.", status.jobs, &Job::step_index) +
+         format_family(
+             "job_seconds_since_step", "The time since a running job ended a step, or else 0.", status.jobs,
+             [](const Job& job) { return job.state == wire::JobState::kRunning ? job.seconds_since_step : 0; }) +
+         format_family("job_waiting", "1 if the job waits for silent nodes, or for pages that are reloaded or moved.",
+                       status.jobs, [](const Job& job) { return job.wait_cause != wire::JobWaitCause::kNone; }) +
+         format_family("job_paused", "1 if the job is paused.", status.jobs,
+                       [](const Job& job) { return job.state == wire::JobState::kPaused; }) +
          format_family("job_failed", "1 if the job is interrupted, or failed and not cancelled.", status.jobs,
                        [](const auto& job) {
                          return (job.state == wire::JobState::kFailed && !is_cancelled(job)) ||
@@ -79,19 +91,34 @@ std::string format_node_metrics(const wire::StatusReplyT& status) {
          format_family("node_tasks", "The tasks on the node.", status.nodes, &Node::task_count);
 }
 
+/// Empty while the node takes part in no generation.
+std::string collect_page_metrics(NodeConnection& connection) {
+  const auto counts = connection.call<wire::PageCountsReplyT>(wire::PageCountsRequestT{}, kReplyTimeout);
+  if (!counts) {
+    return "";
+  }
+  std::string text = format_heading("received_pages_total", "Pages that have arrived from other nodes.");
+  for (const auto& [kind, count] : {std::pair("fetch", counts->fetch_count), std::pair("push", counts->push_count),
+                                    std::pair("transfer", counts->transfer_count)}) {
+    text += fmt::format("floe_received_pages_total{{{}}} {}\n", format_label("kind", kind), count);
+  }
+  return text;
+}
+
 Result<std::string> collect_metrics(const Path& socket) {
   const Result<std::unique_ptr<NodeConnection>> connection = NodeConnection::open(socket);
   FLOE_RETURN_IF_ERROR(connection);
   const auto safety = (*connection)->call<wire::SafetyReplyT>(wire::SafetyRequestT{}, kReplyTimeout);
   FLOE_RETURN_IF_ERROR(safety);
   std::string text = format_metric("leader", "1 if this node leads.", safety->is_leader) +
-                     format_metric("safe_to_power_off", "1 if `floe wait-safe` would succeed.", safety->is_safe);
+                     format_metric("safe_to_power_off", "1 if `floe wait-safe` would succeed.", safety->is_safe) +
+                     collect_page_metrics(**connection);
   if (!safety->is_leader) {
     return text;
   }
   const auto status = (*connection)->call<wire::StatusReplyT>(wire::StatusRequestT{}, kReplyTimeout);
   FLOE_RETURN_IF_ERROR(status);
-  return text + format_cluster_metrics(*status) + format_node_metrics(*status);
+  return text + format_cluster_metrics(*status) + format_job_metrics(*status) + format_node_metrics(*status);
 }
 
 }  // namespace

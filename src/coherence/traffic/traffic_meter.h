@@ -9,7 +9,7 @@
 
 namespace floe {
 
-/// Counts the pages that arrive from other nodes, while `floe top --pages` samples them.
+/// Counts the pages that arrive from other nodes: in total, and one by one while `floe top --pages` samples them.
 class TrafficMeter {
  public:
   enum class Move : uint8_t { kFetch, kPush, kTransfer };
@@ -21,6 +21,7 @@ class TrafficMeter {
   };
 
   void record_move(PageRun run, Move move) {
+    total_counts[static_cast<size_t>(move)] += run.count;
     for (Sample& sample : samples) {
       for (const PageIndex page : run.get_pages()) {
         if (sample.counts_by_page.size() < kMaxPageCount || sample.counts_by_page.contains(page)) {
@@ -32,6 +33,8 @@ class TrafficMeter {
     }
   }
 
+  /// By Move.
+  std::array<uint64_t, 3> total_counts{};
   /// Those that are being taken.
   std::list<Sample> samples;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/metrics.fbs.h"
+
 namespace floe {
 namespace {
 
@@ -40,6 +42,12 @@ TrafficService::TrafficService(wire::Router& router, wire::ClientDispatcher& cli
       [this](NodeId /*sender*/, auto request) { return sample_own_node(std::move(request)); });
   client_handlers_.serve<wire::PageTrafficRequestT>(
       [this](ClientId /*client*/, auto request) { return sample_nodes(std::move(request)); });
+  client_handlers_.serve<wire::PageCountsRequestT>(
+      [this](ClientId /*client*/, const auto& /*request*/) -> Future<wire::PageCountsReplyT> {
+        const auto [fetch_count, push_count, transfer_count] = meter_.total_counts;
+        return wire::PageCountsReplyT{
+            .fetch_count = fetch_count, .push_count = push_count, .transfer_count = transfer_count};
+      });
 }
 
 Future<wire::PageTrafficReplyT> TrafficService::sample_own_node(wire::PageTrafficRequestT request) {
