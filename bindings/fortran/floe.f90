@@ -11,6 +11,7 @@ module floe
 
   public :: floe_connect, floe_disconnect, floe_get_generation, floe_get_last_error
   public :: floe_open_array, floe_open_region, floe_delete_region, floe_read, floe_write, floe_discard, floe_checkpoint
+  public :: floe_open_read_only_region
   public :: floe_step_function, floe_run_task, floe_should_yield, floe_barrier, floe_allreduce
   public :: floe_get_task_identity, floe_set_neighbors, floe_neighbor_barrier, floe_cut_callback, floe_set_cut_callback
   public :: floe_exchange, floe_transfers
@@ -119,6 +120,12 @@ module floe
       type(c_ptr), value :: client
       character(kind=c_char), intent(in) :: name(*)
       integer(c_size_t), value :: size
+      type(floe_region), intent(inout) :: region
+    end function
+    integer(c_int) function c_open_read_only_region(client, name, layout, region) bind(c, name='floe_open_read_only_region')
+      import
+      type(c_ptr), value :: client, layout
+      character(kind=c_char), intent(in) :: name(*)
       type(floe_region), intent(inout) :: region
     end function
     integer(c_int) function c_open_array_region(client, name, size, layout, region) bind(c, name='floe_open_array_region')
@@ -266,6 +273,14 @@ contains
     type(floe_region), intent(out) :: region
     integer, intent(out), optional :: status
     call report_status(c_open_region(client%handle, trim(name) // c_null_char, size, region), status)
+  end subroutine
+
+  subroutine floe_open_read_only_region(client, name, region, status)
+    type(floe_client), intent(in) :: client
+    character(*), intent(in) :: name
+    type(floe_region), intent(out) :: region
+    integer, intent(out), optional :: status
+    call report_status(c_open_read_only_region(client%handle, trim(name) // c_null_char, c_null_ptr, region), status)
   end subroutine
 
   subroutine floe_delete_region(client, name, status)

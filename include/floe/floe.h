@@ -52,6 +52,12 @@ typedef struct floe_array_layout {
 floe_status floe_open_array_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
                                    floe_region* region);
 
+/* Opens an existing region, and checks the element type of layout, which may be NULL. Unless this client has also
+   opened the region for writing, a store then raises SIGSEGV, and a call that would change it is FLOE_INVALID_ARGUMENT.
+ */
+floe_status floe_open_read_only_region(floe_client* client, const char* name, const floe_array_layout* layout,
+                                       floe_region* region);
+
 /* Calls visit for each region. name and layout are valid during that call. */
 typedef void (*floe_region_visitor)(const char* name, size_t size, const floe_array_layout* layout, void* user_data);
 floe_status floe_list_regions(floe_client* client, floe_region_visitor visit, void* user_data);
@@ -87,6 +93,11 @@ floe_status floe_check_snapshot_layout(floe_snapshot* snapshot, size_t size, con
 /* The same for the bytes from offset, which must not be inside an element or inside a recorded row of layout. */
 floe_status floe_check_snapshot_part(floe_snapshot* snapshot, size_t offset, size_t size,
                                      const floe_array_layout* layout);
+
+/* As `floe pin` and `floe unpin`: a pinned cut is retained, also after this process has exited. They need no client.
+   floe_pin_cut replaces FLOE_LAST_CUT in *cut_id with the id of the cut. */
+floe_status floe_pin_cut(const char* socket_path, uint64_t* cut_id);
+floe_status floe_unpin_cut(const char* socket_path, uint64_t cut_id);
 
 typedef struct floe_task {
   floe_client* client;

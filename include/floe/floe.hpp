@@ -158,6 +158,16 @@ class Client {
     detail::check_status(floe_open_array_region(client_.get(), name.c_str(), count * sizeof(T), &layout, &region));
     return {static_cast<T*>(region.address), detail::count_elements(region.size, sizeof(T))};
   }
+  /// Opens an existing region as floe_open_read_only_region does.
+  template <Shareable T>
+  std::span<const T> open_read_only_region(const std::string& name) const {
+    floe_region region{};
+    const std::string element_type = detail::get_element_type<std::remove_cv_t<T>>();
+    const uint64_t extent = 0;
+    const floe_array_layout layout{element_type.c_str(), &extent, 1, 0};
+    detail::check_status(floe_open_read_only_region(client_.get(), name.c_str(), &layout, &region));
+    return {static_cast<const T*>(region.address), detail::count_elements(region.size, sizeof(T))};
+  }
   void delete_region(const std::string& name) const {
     detail::check_status(floe_delete_region(client_.get(), name.c_str()));
   }
@@ -281,6 +291,15 @@ class Snapshot {
  private:
   std::unique_ptr<floe_snapshot, void (*)(floe_snapshot*)> snapshot_{nullptr, floe_close_snapshot};
 };
+
+/// Retains a cut until `unpin_cut`, and returns its id.
+inline uint64_t pin_cut(uint64_t cut_id = FLOE_LAST_CUT, const char* socket_path = nullptr) {
+  detail::check_status(floe_pin_cut(socket_path, &cut_id));
+  return cut_id;
+}
+inline void unpin_cut(uint64_t cut_id, const char* socket_path = nullptr) {
+  detail::check_status(floe_unpin_cut(socket_path, cut_id));
+}
 
 /// For a rank of `floe mpirun`: see <floe/restart.h>. After an exception of `complete_save` the program may run on.
 inline bool should_save(uint64_t step_index) { return floe_should_save(step_index) != 0; }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/node_connection.h"
+#include "client/space/region_protection.h"
 #include "client/space/transfer_window.h"
 #include "floe/floe.h"
 
@@ -50,6 +51,7 @@ bool has_run_task();
 struct floe_client {  // NOLINT(readability-identifier-naming): the C API fixes the name.
   floe::TransferWindow read_window{floe::TransferWindow::kReadCapacity};
   floe::TransferWindow write_window{floe::TransferWindow::kWriteCapacity};
+  floe::RegionProtection protection;
   /// Attached: its requests carry the client's generation. Its abandoned reads hold room in `read_window`.
   std::unique_ptr<floe::NodeConnection> connection;
   /// Declared last, because it polls the socket of `connection`.

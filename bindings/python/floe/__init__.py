@@ -19,7 +19,7 @@ from floe._errors import (
 from floe._exchange import Exchange
 from floe._layout import RegionInfo
 from floe._restart import complete_save, get_restart_directory, should_save
-from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, read_array
+from floe._snapshot import LAST_CUT, NOW, Snapshot, open_snapshot, open_snapshots, pin_cut, read_array, unpin_cut
 from floe._task import Reduction, Step, Task
 
 __all__ = [
@@ -44,6 +44,9 @@ __all__ = [
     "connect",
     "get_restart_directory",
     "open_snapshot",
+    "open_snapshots",
+    "pin_cut",
     "read_array",
     "should_save",
+    "unpin_cut",
 ]

@@ -40,6 +40,11 @@ def _check_contiguous(shared: Array) -> None:
         raise InvalidArgumentError(f"the shared array, of shape {shared.shape}, is not contiguous")
 
 
+def _check_writable(shared: Array) -> None:
+    if not shared.flags.writeable:
+        raise InvalidArgumentError("the shared array is read-only")
+
+
 def _get_order(shared: Array) -> Literal["C", "F"]:
     _check_contiguous(shared)
     return "C" if shared.flags.c_contiguous else "F"
@@ -94,27 +99,38 @@ class Client:
         return {region.name: region for region in regions}
 
     def open_array(
-        self, name: str, shape: Optional[Shape] = None, dtype: DTypeLike = None, order: Literal["C", "F"] = "C"
+        self,
+        name: str,
+        shape: Optional[Shape] = None,
+        dtype: DTypeLike = None,
+        order: Literal["C", "F"] = "C",
+        read_only: bool = False,
     ) -> Array:
         """Returns region `name` as an array, with no copy.
 
         With a `shape`, creates the region, filled with zeros, if it is absent, and records `shape`, `dtype` (by
         default float64) and `order`. Arguments that conflict with the record raise InvalidArgumentError. With `name`
         alone, opens the region as recorded. With `dtype` alone, or with no record, opens it as one dimension.
+        With `read_only`, which takes no `shape`, the array cannot be changed.
         """
         mapping = self._get_mapping()
+        if read_only and shape is not None:
+            raise InvalidArgumentError(f"read_only opens an existing region as recorded, so it takes no shape {shape}")
         if shape is None and dtype is None and (recorded := self.list_regions().get(name)):
-            elements = self.open_array(name, dtype=np.dtype(recorded.dtype))
+            elements = self.open_array(name, dtype=np.dtype(recorded.dtype), read_only=read_only)
             return elements if recorded.shape is None else elements.reshape(recorded.shape, order=recorded.order)
         element_type = check_dtype(dtype)
         size = 0 if shape is None else check_unsigned(count_bytes(shape, element_type), "size")
         region = RegionStruct()
         layout = ctypes.byref(encode_layout(element_type, (0,) if shape is None else check_shape(shape), order))
         mapping.check_status(
-            library.floe_open_array_region(mapping.handle, encode_text(name), size, layout, ctypes.byref(region))
+            library.floe_open_read_only_region(mapping.handle, encode_text(name), layout, ctypes.byref(region))
+            if read_only
+            else library.floe_open_array_region(mapping.handle, encode_text(name), size, layout, ctypes.byref(region))
         )
         extents = resolve_shape(shape, element_type, region.size)
-        return np.asarray(RegionMemory(mapping, name, region)).view(element_type).reshape(extents, order=order)
+        memory = RegionMemory(mapping, name, region, read_only)
+        return np.asarray(memory).view(element_type).reshape(extents, order=order)
 
     def delete_region(self, name: str) -> None:
         """Refuses while this process has an array of the region, since an access to it would raise SIGBUS."""
@@ -146,6 +162,7 @@ class Client:
         """Does `shared[...] = values` for a contiguous part of a region, atomically per page. Raises as `read` does."""
         mapping = self._get_mapping()
         order = _get_order(shared)
+        _check_writable(shared)
         source = np.asarray(values, shared.dtype, order)
         if source.shape != shared.shape:
             source = np.array(np.broadcast_to(source, shared.shape), order=order)
@@ -159,6 +176,7 @@ class Client:
         """Writes zeros to a contiguous part of a region, of whole 4 KiB pages, which then need no flush."""
         mapping = self._get_mapping()
         _check_contiguous(shared)
+        _check_writable(shared)
         mapping.check_status(library.floe_discard(mapping.handle, get_address(shared), shared.nbytes))
 
     def checkpoint(self) -> int:

@@ -28,14 +28,14 @@ class Handle:
 class RegionMemory:
     """The base object of a region's arrays."""
 
-    def __init__(self, mapping: "Mapping", name: str, region: RegionStruct) -> None:
+    def __init__(self, mapping: "Mapping", name: str, region: RegionStruct, is_read_only: bool) -> None:
         self.name = name
         self.address = region.address
         self.__array_interface__ = {
             "version": 3,
             "typestr": "|u1",
             "shape": (region.size,),
-            "data": (region.address, False),
+            "data": (region.address, is_read_only),
         }
         self._mapping = mapping
         mapping.regions.add(self)

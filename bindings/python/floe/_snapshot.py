@@ -1,13 +1,15 @@
 """Reading a region as of a cut, while its writers run on."""
 
+import contextlib
 import ctypes
+from collections.abc import Iterable, Iterator
 from typing import Literal, Optional
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from floe._arrays import Array, Shape, check_dtype, count_bytes, get_address, resolve_shape
-from floe._errors import InvalidArgumentError
+from floe._errors import InvalidArgumentError, NotFoundError
 from floe._layout import encode_layout
 from floe._library import SocketPath, check_status, check_unsigned, encode_socket_path, encode_text, library
 from floe._mapping import Handle
@@ -66,6 +68,43 @@ class Snapshot:
 def open_snapshot(name: str, cut: int = LAST_CUT, socket_path: SocketPath = None) -> Snapshot:
     """Opens region `name` as of `cut`: the id of a retained cut, LAST_CUT or NOW. Needs no client."""
     return Snapshot(name, cut, socket_path)
+
+
+@contextlib.contextmanager
+def open_snapshots(
+    names: Iterable[str], cut: int = LAST_CUT, socket_path: SocketPath = None
+) -> Iterator[dict[str, Snapshot]]:
+    """Opens the regions `names` as of one cut. LAST_CUT is the last cut of the first region's group."""
+    if cut == NOW or isinstance(names, str):
+        raise InvalidArgumentError("names must be a list of regions, and cut must be LAST_CUT or the id of a cut")
+    names = list(names)
+    failed_cut = None
+    while True:
+        with contextlib.ExitStack() as stack:
+            snapshots: dict[str, Snapshot] = {}
+            common_cut = cut
+            try:
+                for name in names:
+                    snapshots[name] = stack.enter_context(Snapshot(name, common_cut, socket_path))
+                    common_cut = snapshots[name].cut
+            except NotFoundError:
+                if common_cut in (cut, failed_cut):
+                    raise
+                failed_cut = common_cut  # It may have expired since the first region was opened.
+                continue
+            yield snapshots
+            return
+
+
+def pin_cut(cut: int = LAST_CUT, socket_path: SocketPath = None) -> int:
+    """Retains `cut` until `unpin_cut` or `floe unpin`, and returns its id. Needs no client."""
+    cut_id = ctypes.c_uint64(check_unsigned(cut, "cut"))
+    check_status(library.floe_pin_cut(encode_socket_path(socket_path), ctypes.byref(cut_id)))
+    return cut_id.value
+
+
+def unpin_cut(cut: int, socket_path: SocketPath = None) -> None:
+    check_status(library.floe_unpin_cut(encode_socket_path(socket_path), check_unsigned(cut, "cut")))
 
 
 def read_array(

@@ -14,6 +14,8 @@ Result<> discard_memory(floe_client* client, const void* shared_address, size_t 
     return make_error(ErrorCode::kInvalidArgument, "shared_address {} with size {} is outside every region",
                       shared_address, size);
   }
+  FLOE_RETURN_IF_ERROR(client->connection->check_not_inherited());
+  FLOE_RETURN_IF_ERROR(client->protection.check_writable(shared_address, size));
   // The node must clear a frame at once if a client maps it, and defers that otherwise.
   FLOE_RETURN_IF_ERROR(client->mapping->unmap_pages({offset / kPageSize, size / kPageSize}));
   return client->connection->call(wire::DiscardMemoryRequestT{.offset = offset, .size = size});

@@ -12,7 +12,7 @@ namespace floe {
 namespace {
 
 Result<> open_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
-                     floe_region* region) {
+                     bool is_read_only, floe_region* region) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   FLOE_RETURN_IF_ERROR(check_not_null(region, "region"));
@@ -32,7 +32,9 @@ Result<> open_region(floe_client* client, const char* name, size_t size, const f
         reply->name);
   }
   client->mapping->apply_discard_notices();  // An access before the region existed may have left poison in it.
-  *region = {reinterpret_cast<void*>(kSpaceAddress + reply->first_page * kPageSize), reply->size};
+  const floe_region opened{reinterpret_cast<void*>(kSpaceAddress + reply->first_page * kPageSize), reply->size};
+  FLOE_RETURN_IF_ERROR(client->protection.record_open(name, opened, is_read_only));
+  *region = opened;
   return Ok{};
 }
 
@@ -67,7 +69,14 @@ floe_status floe_open_region(floe_client* client, const char* name, size_t size,
 
 floe_status floe_open_array_region(floe_client* client, const char* name, size_t size, const floe_array_layout* layout,
                                    floe_region* region) {
-  return floe::run_api_call([&] { return floe::open_region(client, name, size, layout, region); });
+  return floe::run_api_call([&] { return floe::open_region(client, name, size, layout, false, region); });
+}
+
+floe_status floe_open_read_only_region(floe_client* client, const char* name, const floe_array_layout* layout,
+                                       floe_region* region) {
+  const floe_array_layout no_layout{.element_type = ""};
+  return floe::run_api_call(
+      [&] { return floe::open_region(client, name, 0, layout != nullptr ? layout : &no_layout, true, region); });
 }
 
 floe_status floe_list_regions(floe_client* client, floe_region_visitor visit, void* user_data) {

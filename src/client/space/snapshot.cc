@@ -59,13 +59,41 @@ Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) 
   return cut.error();
 }
 
+Result<std::unique_ptr<NodeConnection>> connect_to_node(const char* socket_path) {
+  socket_path = socket_path != nullptr ? socket_path : std::getenv("FLOE_SOCKET");
+  FLOE_RETURN_IF_ERROR(check_not_null(socket_path, "$FLOE_SOCKET is not set, and socket_path"));
+  return NodeConnection::open_and_ping(socket_path);
+}
+
+Result<> set_cut_pinned(const char* socket_path, uint64_t* cut_id, bool is_pinned) {
+  FLOE_RETURN_IF_ERROR(check_not_null(cut_id, "cut_id"));
+  if (*cut_id == FLOE_NOW || (*cut_id == FLOE_LAST_CUT && !is_pinned)) {
+    return make_error(ErrorCode::kInvalidArgument, "cut_id {} is not the id of a cut", *cut_id);
+  }
+  const auto connection = connect_to_node(socket_path);
+  FLOE_RETURN_IF_ERROR(connection);
+  return retry_while_unavailable([&]() -> Result<> {
+    Result<> result = Ok{};
+    // The last cut may expire between the two requests.
+    for (uint64_t previous_cut = kNoCut; result || result.has_error(ErrorCode::kNotFound);) {
+      const Result<uint64_t> cut = resolve_cut(**connection, "", *cut_id);
+      FLOE_RETURN_IF_ERROR(cut);
+      if (std::exchange(previous_cut, *cut) == *cut) {
+        break;
+      }
+      if (result = (*connection)->call(wire::PinCutRequestT{.cut = *cut, .is_pinned = is_pinned}); result) {
+        *cut_id = *cut;
+      }
+    }
+    return result;
+  });
+}
+
 Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** result) {
   FLOE_RETURN_IF_ERROR(check_not_null(static_cast<const void*>(result), "snapshot"));
   *result = nullptr;
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
-  socket_path = socket_path != nullptr ? socket_path : std::getenv("FLOE_SOCKET");
-  FLOE_RETURN_IF_ERROR(check_not_null(socket_path, "$FLOE_SOCKET is not set, and socket_path"));
-  auto connection = NodeConnection::open_and_ping(socket_path);
+  auto connection = connect_to_node(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto snapshot = std::make_unique<floe_snapshot>();
   snapshot->connection = snapshot->connections.emplace_back(*std::move(connection)).get();
@@ -133,6 +161,14 @@ Result<> check_snapshot_part(floe_snapshot* snapshot, size_t offset, size_t size
 
 floe_status floe_open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** snapshot) {
   return floe::run_api_call([&] { return floe::open_snapshot(socket_path, name, cut_id, snapshot); });
+}
+
+floe_status floe_pin_cut(const char* socket_path, uint64_t* cut_id) {
+  return floe::run_api_call([&] { return floe::set_cut_pinned(socket_path, cut_id, true); });
+}
+
+floe_status floe_unpin_cut(const char* socket_path, uint64_t cut_id) {
+  return floe::run_api_call([&] { return floe::set_cut_pinned(socket_path, &cut_id, false); });
 }
 
 void floe_close_snapshot(floe_snapshot* snapshot) {

@@ -97,6 +97,7 @@ Result<> run_transfer(SpaceTransfer& transfer, const void* shared_pointer, const
                       shared_pointer, transfer.size);
   }
   FLOE_RETURN_IF_ERROR(transfer.client->connection->check_not_inherited());
+  FLOE_RETURN_IF_ERROR(transfer.client->protection.check_writable(transfer.destination, transfer.size));
 
   const size_t page_offset = offset % kPageSize;
   const size_t piece_count =

@@ -32,6 +32,8 @@ void check_client() {
 
   const std::span<int> values = client.open_region<int>("cpp_values", 3001);
   expect_true(client.open_region<std::atomic<int>>("cpp_values").size() == 3001);
+  expect_true(client.open_read_only_region<int>("cpp_values").data() == values.data());
+  expect_true(catch_status([&] { floe::unpin_cut(floe::pin_cut(1'000'000)); }) == FLOE_NOT_FOUND);
   expect_true(catch_status([&] { client.open_region<float>("cpp_values"); }) == FLOE_INVALID_ARGUMENT);
   expect_true(catch_status([&] { client.open_region<double>("cpp_values"); }) == FLOE_INVALID_ARGUMENT);
   client.write(values.subspan(2000, 2), std::array{7, 8}, std::chrono::seconds(60));

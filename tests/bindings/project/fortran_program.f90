@@ -29,6 +29,7 @@ contains
     call expect_true(rank_15(2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 12) == 24, 'rank 15')
     call floe_open_array(client, 'fortran_scalar', scalar, [integer ::])
     scalar = 1.5
+    call floe_open_read_only_region(client, 'fortran_scalar', region)
     call floe_open_region(client, 'fortran_scalar', 0_c_size_t, region)
     call expect_true(region%size == 8 .and. c_associated(region%address, c_loc(scalar)), 'scalar')
     call floe_delete_region(client, 'fortran_scalar')

@@ -1,0 +1,61 @@
+#include "client/space/region_protection.h"
+
+#include <sys/mman.h>
+
+#include "base/pages.h"
+#include "base/system_error.h"
+
+namespace floe {
+namespace {
+
+/// Returns the range of the `entries` that overlap `size` bytes from `address`.
+auto find_overlapping_entries(auto& entries, uintptr_t address, size_t size) {
+  auto first = entries.lower_bound(address);
+  if (first != entries.begin() && address - std::prev(first)->first < std::prev(first)->second.size) {
+    --first;
+  }
+  return std::pair(first, entries.lower_bound(address + size));
+}
+
+Result<> protect_region(uintptr_t address, size_t size, int protection) {
+  return ::mprotect(reinterpret_cast<void*>(address), size, protection) == 0
+             ? Result<>(Ok{})
+             : make_system_error("cannot change the protection of {} bytes at {:#x}", size, address);
+}
+
+}  // namespace
+
+Result<> RegionProtection::record_open(const std::string& name, floe_region region, bool is_read_only) {
+  const auto address = reinterpret_cast<uintptr_t>(region.address);
+  const size_t size = count_pages(region.size) * kPageSize;
+  const std::scoped_lock lock(mutex_);
+  // Any other entry in the range is that of a deleted region.
+  for (auto [entry, end] = find_overlapping_entries(entries_, address, size); entry != end;
+       entry = entries_.erase(entry)) {
+    if (is_read_only && entry->first == address && entry->second.name == name && entry->second.size == size) {
+      return Ok{};
+    }
+    if (entry->second.is_read_only) {
+      FLOE_RETURN_IF_ERROR(protect_region(entry->first, entry->second.size, PROT_READ | PROT_WRITE));
+    }
+  }
+  if (is_read_only) {
+    FLOE_RETURN_IF_ERROR(protect_region(address, size, PROT_READ));
+  }
+  entries_[address] = {name, size, is_read_only};
+  return Ok{};
+}
+
+Result<> RegionProtection::check_writable(const void* address, size_t size) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto [entry, end] = find_overlapping_entries(entries_, reinterpret_cast<uintptr_t>(address), size); entry != end;
+       ++entry) {
+    if (entry->second.is_read_only) {
+      return make_error(ErrorCode::kInvalidArgument, "this client has opened region \"{}\" read-only",
+                        entry->second.name);
+    }
+  }
+  return Ok{};
+}
+
+}  // namespace floe
