@@ -40,7 +40,9 @@ def test_checkpoints_restart_no_rank(cluster, ring, mode):
     wait_until(lambda: cluster.get_status()["regions"] == [], "the region of the saves is deleted")
 
 
-@pytest.mark.parametrize("interruption, hosts", [("restore", "0,1"), ("freeze", "0,1"), ("freeze", "1"), ("pause", "1")])
+@pytest.mark.parametrize(
+    "interruption, hosts", [("restore", "0,1"), ("freeze", "0,1"), ("freeze", "1"), ("pause", "1")]
+)
 def test_ranks_continue_while_a_checkpoint_takes_their_save(cluster, ring, interruption, hosts):
     cluster.create(4, checkpoint_interval="off", node_timeout="10m")
     ring.start(f"--on={hosts}", rank_count=2)
@@ -56,6 +58,8 @@ def test_ranks_continue_while_a_checkpoint_takes_their_save(cluster, ring, inter
     if interruption == "restore":
         cluster.resume_nodes(3)
         assert checkpoint.wait() == 0
+        # The checkpoint has asked for a second save if the node was silent for 2 s.
+        saved_step = ring.wait_for_events("save", 1 if ring.get_saved_step() == saved_step else 2)
         cluster.run("restore", "--yes")
         assert ring.wait_for_events("start", 2) == saved_step
     elif interruption == "freeze":

@@ -1,4 +1,4 @@
-"""Fortran and Python programs, whose history files stay open, survive a restore, a detach and a power cut."""
+"""C++, Fortran and Python programs, whose history files stay open, survive a restore, a detach and a power cut."""
 
 import sys
 from pathlib import Path
@@ -10,7 +10,7 @@ import pytest
 
 from harness import wait_until
 from harness.installation import Installation
-from harness.mpi import CHECKOUT
+from harness.mpi import CHECKOUT, compile_mpi_program
 from harness.processes import get_build_directory
 
 
@@ -55,6 +55,15 @@ def test_fortran_example_equals_a_plain_run(cluster, tmp_path):
         (tmp_path / name).unlink()
     cluster.run_program("mpirun", "-n", 3, program, 96, history.split()[-2])
     assert history == (tmp_path / "history.txt").read_text()
+
+
+def test_cpp_stream_has_each_record_once(cluster, tmp_path):
+    program = compile_mpi_program("mpicxx.openmpi", [Path(__file__).with_name("stream_history.cc")], tmp_path / "model")
+    cluster.create(4, checkpoint_interval="off")
+    cluster.run("mpirun", "--name=model", "--ranks=1", "--on=1", "--state-size=1kB", "--background", "--", program)
+    interrupt_job(cluster, 10)
+    steps = list(map(int, (tmp_path / "history.txt").read_text().split()))
+    assert steps == list(range(len(steps)))
 
 
 def test_python_program_has_each_record_once(cluster, tmp_path):
