@@ -7,7 +7,6 @@
 #include <queue>
 #include <ranges>
 
-#include "base/pages.h"
 #include "jobs/record/job_record.h"
 
 namespace floe {
@@ -239,10 +238,13 @@ std::vector<NodeId> select_destinations(const TaskPlacement& current, const Plac
   return select_task_hosts(std::move(nodes));
 }
 
-// A step is often shorter than the kernel's time slice, so the job's own tasks take turns on a slot.
+// The kernel spreads the surplus tasks over the slots, but with a delay. The weight is fitted to steps of 1 to 100 ms
+// (journal/load-balancing.md).
 double HostCapacity::get_sharing_factor(size_t task_count) const {
-  return std::max(static_cast<double>(divide_rounding_up(task_count, slot_count)),
-                  static_cast<double>(task_count + other_task_count) / static_cast<double>(slot_count));
+  constexpr double kRoundingWeight = 1.0 / 3;
+  const auto get_load = [this](size_t count) { return static_cast<double>(count) / static_cast<double>(slot_count); };
+  const double load = get_load(std::max(task_count, slot_count));
+  return std::max(std::lerp(load, std::ceil(load), kRoundingWeight), get_load(task_count + other_task_count));
 }
 
 TaskPlacement PlacementProblem::get_current_placement() const {

@@ -78,6 +78,12 @@ TEST(TaskPlacementTest, SharesFollowCoresAndSpeed) {
   EXPECT_EQ(spread_tasks(problem), parse_nodes("0112222"));
 }
 
+TEST(TaskPlacementTest, BalanceSpreadsTheTasksThatExceedTheSlots) {
+  PlacementProblem problem = make_problem("0000000011", "01");
+  problem.hosts[0].slot_count = problem.hosts[1].slot_count = 4;
+  EXPECT_EQ(balance_tasks(problem), parse_nodes("0000011111"));
+}
+
 TEST(TaskPlacementTest, BalanceShiftsOnlyTheBoundariesThatItMust) {
   PlacementProblem problem = make_problem("00112233", "0123");
   problem.tasks[0].work = 3;
