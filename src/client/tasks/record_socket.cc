@@ -2,10 +2,11 @@
 
 #include <sys/socket.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
+
+#include "client/interception/machine_code.h"
 
 namespace floe {
 namespace {
@@ -35,15 +36,22 @@ RecordSocket::RecordSocket(FileDescriptor socket, const ChannelMemory::Secret& s
       input_buffer_(std::make_unique_for_overwrite<std::byte[]>(kSocketInputSize)),
       input_(input_buffer_.get(), 0) {}
 
-// The C library's `send` and `recv` are cancellation points, and libfloe has redirected them.
+// The C library's functions are cancellation points, and libfloe has redirected them. Its seccomp filters inspect the
+// arguments of `sendto` and `recvfrom`, whereas the kernel has cached their verdict for `sendmsg` and `recvmsg`.
+std::span<std::byte> RecordSocket::transfer_bytes(long call_number, std::span<std::byte> bytes) {
+  iovec segment{bytes.data(), bytes.size()};
+  msghdr message{.msg_iov = &segment, .msg_iovlen = 1};
+  const long size =
+      enter_kernel({call_number, {socket_.get(), reinterpret_cast<long>(&message), MSG_DONTWAIT | MSG_NOSIGNAL}});
+  if (size <= 0 && size != -EAGAIN && size != -EINTR) {
+    state_ = State::kClosed;
+  }
+  return bytes.first(std::max(size, 0L));
+}
+
 bool RecordSocket::flush() {
   if (!output_.empty() && state_ == State::kOpen) {
-    const long size =
-        ::syscall(SYS_sendto, socket_.get(), output_.data(), output_.size(), MSG_DONTWAIT | MSG_NOSIGNAL, nullptr, 0);
-    if (size < 0 && errno != EAGAIN && errno != EINTR) {
-      state_ = State::kClosed;
-    }
-    output_ = output_.subspan(std::max(size, 0L));
+    output_ = output_.subspan(transfer_bytes(SYS_sendmsg, output_).size());
   }
   return output_.empty() && state_ == State::kOpen;
 }
@@ -72,13 +80,9 @@ bool RecordSocket::receive_bytes() {
     std::memmove(input_buffer_.get(), input_.data(), input_.size());
     input_ = {input_buffer_.get(), input_.size()};
   }
-  std::byte* const end = input_.data() + input_.size();
-  const long size = ::syscall(SYS_recvfrom, socket_.get(), end, input_buffer_.get() + kSocketInputSize - end,
-                              MSG_DONTWAIT, nullptr, 0);
-  if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
-    state_ = State::kClosed;
-  }
-  input_ = {input_.data(), input_.size() + std::max(size, 0L)};
+  const size_t size =
+      transfer_bytes(SYS_recvmsg, {input_.data() + input_.size(), input_buffer_.get() + kSocketInputSize}).size();
+  input_ = {input_.data(), input_.size() + size};
   return size > 0;
 }
 

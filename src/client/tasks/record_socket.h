@@ -24,6 +24,8 @@ class RecordSocket final : public ChannelSocket {
   std::optional<RecordHeader> open_record(std::span<std::byte> ring) override;
 
  private:
+  /// Makes the system call `sendmsg` or `recvmsg`, and returns the part of `bytes` that it has transferred.
+  std::span<std::byte> transfer_bytes(long call_number, std::span<std::byte> bytes);
   /// Decrypts the next `plaintext.size()` bytes, which have arrived.
   bool decrypt(std::span<std::byte> plaintext);
   void encrypt(std::span<const std::byte> plaintext);

@@ -56,14 +56,14 @@ void close_files_at_exit() {
   });
 }
 
-/// Whether this thread is bound to cores, of which the node at the other end of `socket` has one for each task.
-bool has_own_core(int socket, size_t local_task_count) {
+/// Returns the cores of the node at the other end of `socket`, or 0 if they are unknown.
+size_t count_node_cores(int socket) {
   ucred node{};
   socklen_t size = sizeof(node);
   cpu_set_t cores;
-  return ipc::Poller::read_task_load() == 0 && ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &node, &size) == 0 &&
-         ::sched_getaffinity(node.pid, sizeof(cores), &cores) == 0 &&
-         static_cast<size_t>(CPU_COUNT(&cores)) >= local_task_count;
+  const bool is_known = ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &node, &size) == 0 &&
+                        ::sched_getaffinity(node.pid, sizeof(cores), &cores) == 0;
+  return is_known ? CPU_COUNT(&cores) : 0;
 }
 
 /// Whether the present wait is for messages that do not pass through the node, which may need this core.
@@ -139,7 +139,11 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
   is_restartable_ = reply.is_restartable;
   task_.client->mapping->get_revocations().forget_requests();
-  has_own_core_ = has_own_core(task_.client->connection->get_socket(), reply.layout->local_tasks.size());
+  const size_t core_count = count_node_cores(task_.client->connection->get_socket());
+  shares_core_ = core_count < reply.layout->local_tasks.size();
+  has_own_core_ = !shares_core_ && ipc::Poller::read_task_load() == 0;
+  // The kernel moves no computing task to a core on which another polls.
+  must_sleep_ = shares_core_ && core_count > 1;
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
   return Ok{};
 }
@@ -194,8 +198,9 @@ Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
     }
     return status != Status::kPending;
   };
-  // A poll of a socket is a system call, and its peer may need this core.
-  for (int count = 0; !is_over() && count < kSpinCount && !channels.has_awaited_remote_peer(); ++count) {
+  // A poll of a socket is a system call, and its peer may need this core. So may a task of this node.
+  for (int count = 0; !is_over() && count < kSpinCount && !shares_core_ && !channels.has_awaited_remote_peer();
+       ++count) {
   }
   if (status == Status::kPending) {
     record_compute_end();
@@ -205,7 +210,7 @@ Result<TaskRunner::Status> TaskRunner::wait_for_status(auto poll) {
     }
   }
   if (status == Status::kPending) {
-    if (may_task_poll) {
+    if (may_task_poll && !must_sleep_) {
       poller_.wait(is_over, [&] { sleep_until(is_over); });
     } else {
       sleep_until(is_over);

@@ -91,7 +91,10 @@ class TaskRunner {
   /// The CPU clock of the thread that runs the steps.
   clockid_t cpu_clock_{};
   bool is_computing_ = false;
+  /// Both are false if the node has a core for each task, but has not bound this one.
+  bool shares_core_ = false;
   bool has_own_core_ = false;
+  bool must_sleep_ = false;
   std::atomic<bool> has_callback_failed_ = false;
   /// A second mapping of the segment's header and slots, which each new segment replaces.
   void* header_address_ = nullptr;
