@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures what moving tasks gains and costs. `uneven` and `slow-node` time Jacobi on nodes of one core each, beside
-Open MPI's equal bands on the same cores; the rates include the time before and during the moves. `detach` measures the
-time that a job loses in a detach, beside the time that the busiest link needs for the moved tasks' pages."""
+Open MPI's equal bands on the same cores; the rates include the time before and during the moves. `uneven-3d` times a
+layered model with floe_exchange, after 100 steps. `detach` measures the time that a job loses in a detach, beside the
+time that the busiest link needs for the moved tasks' pages."""
 
 import argparse
 import collections
@@ -20,6 +21,8 @@ from harness.processes import Argument, get_program
 from harness.workload import PAGE_SIZE
 from speed import MPIRUN, Figures, format_range, parse_figures
 
+UNEVEN_LAYERS = "columns=256 rows=1024 fields=4 substeps=25 physics=7 warmup=100 steps=60"
+
 
 @contextlib.contextmanager
 def occupy_cores(cores: list[int]) -> Iterator[None]:
@@ -36,10 +39,10 @@ def list_task_nodes(cluster: LocalCluster) -> list[int]:
     return [task["node"] for task in cluster.run_json("tasks", "job")["tasks"]]
 
 
-def run_bound_mpi(cores: list[int], solver_arguments: list[str]) -> Figures:
+def run_bound_mpi(cores: list[int], program: str, solver_arguments: list[str]) -> Figures:
     command = [*MPIRUN, "--mca", "btl", "tcp,self", "--bind-to", "none"]
     for core in cores:
-        command += ["-n", "1", "taskset", "--cpu-list", str(core), str(get_program("mpi_solver")), *solver_arguments]
+        command += ["-n", "1", "taskset", "--cpu-list", str(core), str(get_program(program)), *solver_arguments]
         command.append(":")
     return parse_figures(subprocess.run(command[:-1], check=True, stdout=subprocess.PIPE, text=True).stdout)
 
@@ -47,6 +50,9 @@ def run_bound_mpi(cores: list[int], solver_arguments: list[str]) -> Figures:
 def run_pair(case: str, arguments: argparse.Namespace) -> tuple[float, float]:
     """Returns the steps per second of Floe and of MPI."""
     solver_arguments = ["uneven" if case == "uneven" else "jacobi", str(arguments.size), str(arguments.steps)]
+    floe_program, mpi_program = get_program("floe_solver"), "mpi_solver"
+    if case == "uneven-3d":
+        floe_program, mpi_program, solver_arguments = get_program("floe_exchange"), "mpi_layered", UNEVEN_LAYERS.split()
     run_options: list[Argument] = ["--name", "job", "--tasks", arguments.nodes * arguments.tasks_per_node]
     run_options += ["--no-balance"] if arguments.no_balance else []
     with LocalCluster(arguments.directory) as cluster:
@@ -54,12 +60,12 @@ def run_pair(case: str, arguments: argparse.Namespace) -> tuple[float, float]:
         cores = [min(os.sched_getaffinity(cluster.get_process_group(node))) for node in range(arguments.nodes)]
         slow_cores = [cores[arguments.nodes // 2]] if case == "slow-node" else []
         with occupy_cores(slow_cores):
-            output = cluster.run("run", *run_options, "--", get_program("floe_solver"), *solver_arguments, timeout=600)
+            output = cluster.run("run", *run_options, "--", floe_program, *solver_arguments, timeout=600)
         floe = parse_figures(output.stdout)
         task_counts = [list_task_nodes(cluster).count(node) for node in range(arguments.nodes)]
         move_count = cluster.format_logs(1000, arguments.nodes).count("moving tasks")
     with occupy_cores(slow_cores):
-        mpi = run_bound_mpi(cores, solver_arguments)
+        mpi = run_bound_mpi(cores, mpi_program, solver_arguments)
     assert floe["result"] == mpi["result"], f"Floe computed {floe}, and MPI {mpi}"
     print(f"  {move_count} moves; tasks by node: {task_counts}", flush=True)
     return float(floe["steps_per_second"]), float(mpi["steps_per_second"])
@@ -99,7 +105,7 @@ def measure_detach_stall(arguments: argparse.Namespace) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    case_names = ["uneven", "slow-node", "detach"]
+    case_names = ["uneven", "uneven-3d", "slow-node", "detach"]
     parser.add_argument("--cases", nargs="+", choices=case_names, default=case_names, help="to run")
     parser.add_argument("--runs", type=int, default=3, help="of each case")
     parser.add_argument("--nodes", type=int, default=8, help="and MPI ranks")

@@ -41,8 +41,8 @@ class Case:
 CASES = {
     "ocean": Case(16, "ocean", "etopo5.cdf", 1000),
     "ocean-small": Case(4, "ocean", "etopo20.cdf", 2000),
-    "ocean-3d": Case(8, "ocean-3d", "etopo60.cdf 30", 150, is_confined=True),
-    "ocean-3d-multicore": Case(2, "ocean-3d", "etopo60.cdf 30", 150, tasks_per_node=4, is_confined=True),
+    "ocean-3d": Case(8, "ocean-3d", "etopo60.cdf 30", 300, is_confined=True),
+    "ocean-3d-multicore": Case(2, "ocean-3d", "etopo60.cdf 30", 300, tasks_per_node=4, is_confined=True),
     "ocean-3d-small": Case(8, "ocean-3d", "etopo120.cdf 15", 600, is_confined=True),
     "jacobi": Case(8, "jacobi", "4096", 1000),
     "jacobi-unaligned": Case(8, "jacobi", "4001", 1000),

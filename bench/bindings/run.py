@@ -19,6 +19,8 @@ CASES = [
     ("`should_yield`", "yield", 1, 500000),
     ("`allreduce`, 1 value", "allreduce", 1, 3000),
     ("`allreduce`, 8 MiB", "allreduce", 2**20, 10),
+    ("`exchange`, 4 periodic faces of 20 x 20 x 30", "exchange", 22 * 22 * 30, 3000),
+    ("The same with kept transfers", "exchange-kept", 22 * 22 * 30, 3000),
     ("`read`, 8 bytes", "read", 1, 3000),
     ("`read`, 64 MiB", "read", 2**23, 3),
     ("Add 1 to 64 MiB in place", "update", 2**23, 10),

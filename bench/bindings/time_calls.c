@@ -21,6 +21,22 @@ static double get_time(void) {
   return (double)time.tv_sec + 1e-9 * (double)time.tv_nsec;
 }
 
+enum { kWidth = 22, kLevelCount = 30, kTransferCount = 2 + 2 * kLevelCount };
+
+/* Lists the columns and the rows with the two indexes of each level, without their ghost cells. */
+static void list_faces(double* tile, size_t first, size_t second, floe_transfer* transfers) {
+  const size_t row_size = kWidth * sizeof(double);
+  for (size_t side = 0; side < 2; ++side) {
+    const size_t index = side == 0 ? first : second;
+    *transfers++ =
+        (floe_transfer){0, tile + index * kWidth + 1, row_size - 2 * sizeof(double), kLevelCount, kWidth * row_size};
+    for (size_t level = 0; level < kLevelCount; ++level) {
+      *transfers++ =
+          (floe_transfer){0, tile + (level * kWidth + 1) * kWidth + index, sizeof(double), kWidth - 2, row_size};
+    }
+  }
+}
+
 static floe_step_result run_step(const floe_task* task, void* user_data) {
   benchmark* run = user_data;
   const size_t size = run->value_count * sizeof(double);
@@ -40,6 +56,14 @@ static floe_step_result run_step(const floe_task* task, void* user_data) {
   } else if (strcmp(run->operation, "allreduce") == 0) {
     for (uint64_t index = 0; index < run->repeat_count; ++index) {
       failures |= floe_allreduce(task, run->local, run->value_count, FLOE_SUM);
+    }
+  } else if (strstr(run->operation, "exchange") != NULL) {
+    floe_transfer sends[kTransferCount];
+    floe_transfer receives[kTransferCount];
+    list_faces(run->shared, 1, kWidth - 2, sends);
+    list_faces(run->shared, kWidth - 1, 0, receives);
+    for (uint64_t index = 0; index < run->repeat_count; ++index) {
+      failures |= floe_exchange(task, sends, kTransferCount, receives, kTransferCount);
     }
   } else if (strcmp(run->operation, "read") == 0) {
     for (uint64_t index = 0; index < run->repeat_count; ++index) {

@@ -3,6 +3,21 @@
 #include <floe/floe.hpp>
 #include <iostream>
 
+namespace {
+
+std::vector<floe_transfer> list_faces(std::span<double> tile, size_t first, size_t second) {
+  std::vector<floe_transfer> transfers;
+  for (const size_t index : {first, second}) {
+    transfers.push_back(floe::make_transfer(0, tile.subspan(index * 22 + 1, 20), 30, size_t{22} * 22));
+    for (size_t level = 0; level < 30; ++level) {
+      transfers.push_back(floe::make_transfer(0, tile.subspan((level * 22 + 1) * 22 + index, 1), 20, 22));
+    }
+  }
+  return transfers;
+}
+
+}  // namespace
+
 int main(int /*argument_count*/, char** arguments) {
   const std::string_view operation = arguments[1];
   const uint64_t repeat_count = std::stoull(arguments[3]);
@@ -28,6 +43,12 @@ int main(int /*argument_count*/, char** arguments) {
       repeat_call([&] { task.should_yield(); });
     } else if (operation == "allreduce") {
       repeat_call([&] { task.allreduce(local); });
+    } else if (operation == "exchange") {
+      repeat_call([&] { task.exchange(list_faces(shared, 1, 20), list_faces(shared, 21, 0)); });
+    } else if (operation == "exchange-kept") {
+      repeat_call([&, sends = list_faces(shared, 1, 20), receives = list_faces(shared, 21, 0)] {
+        task.exchange(sends, receives);
+      });
     } else if (operation == "read") {
       repeat_call([&] { client.read(shared, local); });
     } else {

@@ -15,9 +15,19 @@ contains
     values = values + 1
   end subroutine
 
+  function list_faces(first, second) result(transfers)
+    integer, intent(in) :: first, second
+    type(floe_transfer), allocatable :: transfers(:)
+    real(c_double), pointer :: tile(:, :, :)
+    tile(0:21, 0:21, 1:30) => shared
+    transfers = [floe_transfers(0, tile(1:20, first, :)), floe_transfers(0, tile(first, 1:20, :)), &
+                 floe_transfers(0, tile(1:20, second, :)), floe_transfers(0, tile(second, 1:20, :))]
+  end function
+
   integer function run_step(task)
     type(floe_task), intent(in) :: task
     integer(c_int64_t) :: end_time, rate
+    type(floe_transfer), allocatable :: sends(:), receives(:)
     integer :: i
     if (task%step_index == 0) then
       shared = 0
@@ -34,6 +44,16 @@ contains
     case ('allreduce')
       do i = 1, repeat_count
         call floe_allreduce(task, local, FLOE_SUM)
+      end do
+    case ('exchange')
+      do i = 1, repeat_count
+        call floe_exchange(task, list_faces(1, 20), list_faces(21, 0))
+      end do
+    case ('exchange-kept')
+      sends = list_faces(1, 20)
+      receives = list_faces(21, 0)
+      do i = 1, repeat_count
+        call floe_exchange(task, sends, receives)
       end do
     case ('read')
       do i = 1, repeat_count

@@ -4,6 +4,7 @@ import sys
 import time
 
 import numpy as np
+from numpy.typing import NDArray
 
 import floe
 
@@ -12,6 +13,11 @@ client = floe.connect()
 shared = client.open_array(sys.argv[2], value_count)
 local = np.zeros(value_count)
 start_time = 0.0
+
+
+def list_faces(first: int, second: int) -> list[tuple[int, NDArray[np.float64]]]:
+    tile = shared.reshape(30, 22, 22)
+    return [(0, face) for index in (first, second) for face in (tile[:, index, 1:-1], tile[:, 1:-1, index])]
 
 
 def run_step(task: floe.Task) -> floe.Step:
@@ -28,6 +34,13 @@ def run_step(task: floe.Task) -> floe.Step:
     elif operation == "allreduce":
         for _ in range(repeat_count):
             task.allreduce(local) if value_count > 1 else task.allreduce(0.0)
+    elif operation == "exchange":
+        for _ in range(repeat_count):
+            task.exchange(list_faces(1, 20), list_faces(21, 0))
+    elif operation == "exchange-kept":
+        exchange = floe.Exchange(list_faces(1, 20), list_faces(21, 0))
+        for _ in range(repeat_count):
+            task.exchange(exchange)
     elif operation == "read":
         for _ in range(repeat_count):
             client.read(shared, out=local)

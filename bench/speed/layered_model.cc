@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstdio>
 #include <map>
 #include <stdexcept>
@@ -27,6 +28,7 @@ void LayeredModel::parse_arguments(std::span<char* const> arguments) {
                                               {"substeps", &substep_count_},
                                               {"surface_fields", &surface_.field_count},
                                               {"sums", &sum_count_},
+                                              {"physics", &physics_count_},
                                               {"warmup", &warmup_step_count_},
                                               {"steps", &step_count_}};
   for (const std::string argument : arguments) {
@@ -95,6 +97,14 @@ void LayeredModel::initialize_values(double* values) const {
   }
 }
 
+void LayeredModel::apply_physics(std::span<double> values) const {
+  for (size_t count = 0; count < physics_count_; ++count) {
+    for (double& value : values) {
+      value /= std::sqrt(1 + 1e-6 * value);
+    }
+  }
+}
+
 // Diffusion, and advection along the rows by the first field. A border takes its own value for the missing neighbour.
 void LayeredModel::advance_stack(const Stack& stack, size_t time_level, double* values) const {
   const size_t old_plane = stack.first_plane + time_level * stack.get_plane_count();
@@ -115,6 +125,9 @@ void LayeredModel::advance_stack(const Stack& stack, size_t time_level, double* 
                            upper_row[column] + lower_row[column];
         new_row[column] =
             0.25 * old_row[column] + 0.125 * sum + 0.03 * speeds[column] * (old_row[column - 1] - old_row[column + 1]);
+      }
+      if (&stack == &volume_ && row * 4 / row_count_ == 1) {
+        apply_physics(std::span(new_row + 1, column_count_ - 2));
       }
     }
   }

@@ -36,7 +36,7 @@ class LayeredModel {
   };
 
   /// `arguments` are NAME=COUNT for columns, rows, levels, fields, surface_fields, substeps, sums (1: one in each
-  /// substep), warmup and steps. Throws std::invalid_argument.
+  /// substep), physics (passes over the second quarter of the rows), warmup and steps. Throws std::invalid_argument.
   LayeredModel(std::span<char* const> arguments, Layout layout, uint32_t rank, uint32_t rank_count);
 
   size_t get_value_count() const;
@@ -62,6 +62,7 @@ class LayeredModel {
   size_t get_block_length() const;
   size_t get_row_index(size_t plane, size_t row) const;
   void initialize_values(double* values) const;
+  void apply_physics(std::span<double> values) const;
   void advance_stack(const Stack& stack, size_t time_level, double* values) const;
   void print_result(LayeredTransport& transport, const double* values) const;
 
@@ -74,6 +75,7 @@ class LayeredModel {
   Stack surface_{.field_count = 3, .level_count = 1};
   size_t substep_count_ = 50;
   size_t sum_count_ = 0;
+  size_t physics_count_ = 0;
   size_t warmup_step_count_ = 10;
   size_t step_count_ = 100;
   size_t first_row_ = 0;

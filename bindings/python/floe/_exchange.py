@@ -1,9 +1,10 @@
 """The transfers of floe_exchange, from NumPy views."""
 
+import functools
 import itertools
 import operator
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Union
 
 import numpy as np
@@ -14,15 +15,20 @@ from floe._errors import InvalidArgumentError
 Transfers = Union[Mapping[int, Array], Iterable[tuple[int, Array]]]
 
 _TRANSFER = struct.Struct("@IPNNn")  # floe_transfer. A negative stride wraps around.
+_MAX_CACHED_ROW_COUNT = 4096  # A row may need a transfer, so this bounds the cache to 40 MiB.
 
 
 def _encode_view(task_index: int, view: Array) -> bytes:
-    """One transfer covers the last axes that are contiguous, and then those that have one stride."""
     address = view.__array_interface__["data"][0]
     if view.flags.c_contiguous:
         return _TRANSFER.pack(task_index, address, view.nbytes, 1, 0)
-    axes = [axis for axis in zip(view.shape, view.strides) if axis[0] != 1]
-    size = view.itemsize
+    encode = _encode_cached_strides if view.size <= _MAX_CACHED_ROW_COUNT * view.shape[-1] else _encode_strides
+    return encode(operator.index(task_index), address, view.shape, view.strides, view.itemsize)
+
+
+def _encode_strides(task_index: int, address: int, shape: Sequence[int], strides: Sequence[int], size: int) -> bytes:
+    """One transfer covers the last axes that are contiguous, and then those that have one stride."""
+    axes = [axis for axis in zip(shape, strides) if axis[0] != 1]
     while axes[-1][1] == size:
         size *= axes.pop()[0]
     count, stride = axes.pop()
@@ -30,6 +36,9 @@ def _encode_view(task_index: int, view: Array) -> bytes:
         count *= axes.pop()[0]
     offsets = itertools.product(*([index * step for index in range(extent)] for extent, step in axes))
     return b"".join([_TRANSFER.pack(task_index, address + sum(offset), size, count, stride) for offset in offsets])
+
+
+_encode_cached_strides = functools.lru_cache(maxsize=256)(_encode_strides)
 
 
 def _encode_transfers(transfers: list[tuple[int, Array]], name: str) -> bytes:
