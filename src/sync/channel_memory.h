@@ -45,6 +45,8 @@ class ChannelMemory {
     std::atomic<uint64_t> peer_step_index;
     std::atomic<uint64_t> peer_collective_count;
     std::atomic<uint64_t> peer_neighbor_barrier_count;
+    std::atomic<uint64_t> peer_wait_label;
+    std::atomic<uint64_t> peer_awaited_tasks;
   };
 
   static size_t compute_size(size_t ring_size) { return sizeof(Header) + 2 * ring_size; }

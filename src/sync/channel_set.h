@@ -67,6 +67,8 @@ class ChannelSet {
   bool has_awaited_remote_peer() const { return has_awaited_remote_peer_; }
   /// Whether `report_stall` has been called in the present wait. Only then are the peers checked for a mismatch.
   bool has_stalled() const { return stall_count_ > 0; }
+  /// Whether the wait has lasted 700 ms. Only then is it worth the messages of a CycleDetector.
+  bool has_stalled_long() const { return stall_count_ >= 3; }
   /// How long the wait should last until the next `report_stall`.
   Duration get_stall_interval() const { return 100ms * (1 << stall_count_); }
   /// Returns whether the wait has been for another node.

@@ -38,6 +38,7 @@ void HaloExchange::begin_call(uint64_t step_index, std::span<const Transfer> sen
     peer->sent_header = {step_index, peer->sends.get_size() - header_size, peer->receives.get_size()};
     if (peer->index != task_index_) {
       peer->unmatched_headers.push_back(peer->sent_header);
+      peer->unmatched_size += peer->sends.get_size();
     }
   }
   // Remote peers come first, since their messages take longest.
@@ -102,7 +103,36 @@ HaloExchange::Status HaloExchange::poll_call() {
       ++index;
     }
   }
-  return named_peers_.empty() ? Status::kReady : Status::kPending;
+  if (named_peers_.empty()) {
+    cycle_detector_.end_wait();
+    return Status::kReady;
+  }
+  return !channels_.has_stalled_long() || check_cycle() ? Status::kPending : Status::kMismatch;
+}
+
+// The limit leaves room for the next header. The peer's answers to the unmatched calls fit in its ring too.
+bool HaloExchange::needs_match(const Peer& peer) const {
+  return !peer.unmatched_headers.empty() &&
+         (is_settling_ || peer.receives.get_remaining_size() > 0 ||
+          peer.unmatched_size > peer.channel->get_guaranteed_capacity() - sizeof(CallHeader));
+}
+
+bool HaloExchange::check_cycle() {
+  const Peer* awaited_peer = nullptr;
+  for (const Peer* peer : named_peers_) {
+    if (peer->unwritten_bytes.size() > peer->sent_header.send_size) {
+      return true;  // Its header follows once the peer has read an earlier call.
+    }
+    if (needs_match(*peer) && (awaited_peer == nullptr || peer->index < awaited_peer->index)) {
+      awaited_peer = peer;
+    }
+  }
+  if (awaited_peer == nullptr) {
+    cycle_detector_.end_wait();
+  } else if (cycle_detector_.record_wait(awaited_peer->index, awaited_peer->progress)) {
+    mismatch_ = cycle_detector_.describe_cycle(awaited_peer->index, awaited_peer->progress);
+  }
+  return mismatch_.empty();
 }
 
 HaloExchange::Status HaloExchange::poll_peer(Peer& peer) {
@@ -112,8 +142,9 @@ HaloExchange::Status HaloExchange::poll_peer(Peer& peer) {
     return check_header(peer.index, peer.sent_header, peer.sent_header) ? Status::kReady : Status::kMismatch;
   }
   TaskChannel& channel = *peer.channel;
-  const std::optional<PeerProgress> progress =
-      channels_.has_stalled() ? std::optional(channel.load_peer_progress()) : std::nullopt;
+  if (channels_.has_stalled()) {
+    peer.progress = channel.load_peer_progress();
+  }
   while (const size_t size = channel.write(
              peer.unwritten_bytes.first(std::min(peer.unwritten_bytes.size(), ChannelSocket::kMaxPayloadSize)))) {
     peer.unwritten_bytes = peer.unwritten_bytes.subspan(size);
@@ -131,13 +162,12 @@ HaloExchange::Status HaloExchange::poll_peer(Peer& peer) {
     channel.commit_read(size);
     channel.acknowledge();
   }
-  // The peer's answers to the unmatched calls must fit in its ring, since this task may not be reading them.
-  const size_t max_unmatched_count = is_settling_ ? 0 : channel.get_ring_size() / 2 / sizeof(CallHeader);
-  if (is_sent && peer.receives.get_remaining_size() == 0 && peer.unmatched_headers.size() <= max_unmatched_count) {
+  if (is_sent && peer.receives.get_remaining_size() == 0 && !needs_match(peer)) {
     return Status::kReady;
   }
-  return !progress || peer.unmatched_headers.empty() || check_progress(peer.index, *progress) ? Status::kPending
-                                                                                              : Status::kMismatch;
+  return !channels_.has_stalled() || peer.unmatched_headers.empty() || check_progress(peer.index, peer.progress)
+             ? Status::kPending
+             : Status::kMismatch;
 }
 
 bool HaloExchange::read_headers(Peer& peer) {
@@ -152,6 +182,7 @@ bool HaloExchange::read_headers(Peer& peer) {
     if (!check_header(peer.index, peer.unmatched_headers.front(), peer.received_header)) {
       return false;
     }
+    peer.unmatched_size -= sizeof(CallHeader) + peer.unmatched_headers.front().send_size;
     peer.unmatched_headers.pop_front();
   }
   return true;

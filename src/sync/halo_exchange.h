@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sync/channel_set.h"
+#include "sync/cycle_detector.h"
 #include "sync/transfer_cursor.h"
 
 namespace floe {
@@ -21,7 +22,7 @@ class HaloExchange {
 
   /// `segment` and `channels` outlive this object.
   HaloExchange(const TaskSegment& segment, ChannelSet& channels, uint32_t task_index)
-      : segment_(segment), channels_(channels), task_index_(task_index) {}
+      : segment_(segment), channels_(channels), task_index_(task_index), cycle_detector_(segment, task_index) {}
 
   /// The transfers name valid tasks, and their memory stays valid until `poll_call` has returned kReady.
   void begin_call(uint64_t step_index, std::span<const Transfer> sends, std::span<const Transfer> receives);
@@ -52,6 +53,10 @@ class HaloExchange {
     std::span<const std::byte> unwritten_bytes;
     /// This task's headers, for which the peer's have not been read.
     std::deque<CallHeader> unmatched_headers;
+    /// Those headers and their calls' bytes.
+    size_t unmatched_size = 0;
+    /// Loaded before the last poll of a wait that has stalled.
+    PeerProgress progress;
     CallHeader received_header;
     size_t received_header_size = 0;
   };
@@ -59,7 +64,10 @@ class HaloExchange {
   Peer& add_named_peer(uint32_t index);
   void load_sends(Peer& peer);
   Status poll_peer(Peer& peer);
-  /// Returns false after a mismatch.
+  /// Whether the present call cannot end before `peer` has begun another.
+  bool needs_match(const Peer& peer) const;
+  /// These three return false after a mismatch.
+  bool check_cycle();
   bool read_headers(Peer& peer);
   bool check_header(uint32_t peer_index, const CallHeader& own_header, const CallHeader& peer_header);
   /// Returns false if the peer, at `progress`, can no longer make the call that this task waits for.
@@ -68,6 +76,7 @@ class HaloExchange {
   const TaskSegment& segment_;
   ChannelSet& channels_;
   uint32_t task_index_;
+  CycleDetector cycle_detector_;
   absl::node_hash_map<uint32_t, Peer> peers_;
   /// Those that the present call still waits for.
   std::vector<Peer*> named_peers_;

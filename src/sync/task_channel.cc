@@ -3,12 +3,6 @@
 #include <cstring>
 
 namespace floe {
-namespace {
-
-/// A receiver acknowledges by itself once it has read this fraction of the ring.
-constexpr size_t kAcknowledgementDivisor = 4;
-
-}  // namespace
 
 TaskChannel::TaskChannel(const TaskSegment& segment, std::shared_ptr<SharedMemory> memory,
                          const wire::OpenChannelReplyT& reply, uint32_t task_index, uint32_t peer_index)
@@ -21,7 +15,8 @@ TaskChannel::TaskChannel(const TaskSegment& segment, std::shared_ptr<SharedMemor
 PeerProgress TaskChannel::load_peer_progress() const {
   const ChannelMemory::Header& header = memory_.get_header();
   return is_remote_
-             ? PeerProgress{header.peer_step_index, header.peer_collective_count, header.peer_neighbor_barrier_count}
+             ? PeerProgress{header.peer_step_index, header.peer_collective_count, header.peer_neighbor_barrier_count,
+                            header.peer_wait_label, header.peer_awaited_tasks}
              : segment_.load_progress(peer_index_);
 }
 
@@ -64,6 +59,7 @@ bool TaskChannel::flush() {
     return true;
   }
   while (socket_ && !(is_socket_blocked_ = !socket_->flush())) {
+    has_socket_stalled_ = false;
     sent_offset_ = std::max<uint64_t>(sent_offset_, memory_.get_output().consumed_offset);
     if (sent_offset_ >= written_offset_) {
       break;
@@ -76,7 +72,7 @@ bool TaskChannel::flush() {
   if (is_forwarded && has_new_bytes) {
     segment_.notify_of_channels();
   }
-  return is_forwarded || !is_socket_blocked_;
+  return is_forwarded || !is_socket_blocked_ || has_socket_stalled_;
 }
 
 void TaskChannel::send_record(std::span<const std::byte> payload, uint64_t position) {
@@ -194,6 +190,7 @@ bool TaskChannel::send_position(wire::TaskPosition position) {
 
 void TaskChannel::report_stall() {
   if (is_remote_) {
+    has_socket_stalled_ = is_socket_blocked_;
     memory_.get_input().consumed_offset = consumed_offset_;
     memory_.get_header().needs_forwarding = true;
     ++memory_.get_header().stall_count;

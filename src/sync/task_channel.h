@@ -18,6 +18,8 @@ class TaskChannel {
   uint32_t get_peer_index() const { return peer_index_; }
   bool is_remote() const { return is_remote_; }
   size_t get_ring_size() const { return memory_.get_ring_size(); }
+  /// The bytes that fit in the ring once the peer has read all earlier ones, whether or not it has acknowledged them.
+  size_t get_guaranteed_capacity() const { return get_ring_size() - get_ring_size() / kAcknowledgementDivisor; }
   /// The input holds all that the peer had sent by the time of the result.
   PeerProgress load_peer_progress() const;
 
@@ -54,6 +56,9 @@ class TaskChannel {
   void report_stall();
 
  private:
+  /// A receiver acknowledges by itself once it has read this fraction of the ring.
+  static constexpr size_t kAcknowledgementDivisor = 4;
+
   void send_record(std::span<const std::byte> payload, uint64_t position = 0);
   void close_failed_socket();
 
@@ -76,6 +81,9 @@ class TaskChannel {
 
   std::unique_ptr<ChannelSocket> socket_;
   bool is_socket_blocked_ = false;
+  /// The socket has been blocked since a stall. A peer that needs no more bytes from it may never drain it, so `flush`
+  /// leaves the rest to the node, which forwards it once the peer stalls.
+  bool has_socket_stalled_ = false;
   uint64_t sent_offset_ = 0;
   /// A private ring for what the socket delivers, which ends at `received_offset_`.
   std::unique_ptr<std::byte[]> received_bytes_;

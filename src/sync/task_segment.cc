@@ -71,7 +71,8 @@ void TaskSegment::raise_remote_position(wire::TaskPosition position, bool may_be
 PeerProgress TaskSegment::load_progress(uint32_t task_index) const {
   const wire::TaskPosition position = load_position(task_index);
   return {position.state() == TaskState::kDone ? PeerProgress::kDone : position.step_index(),
-          slots_[task_index].collective_count, slots_[task_index].neighbor_barrier_count};
+          slots_[task_index].collective_count, slots_[task_index].neighbor_barrier_count, slots_[task_index].wait_label,
+          slots_[task_index].awaited_tasks};
 }
 
 void TaskSegment::update_busy_time(TimePoint now) const {

@@ -20,6 +20,9 @@ struct PeerProgress {
   uint64_t step_index = 0;
   uint64_t collective_count = 0;
   uint64_t neighbor_barrier_count = 0;
+  /// Of its CycleDetector, or 0. The tasks through which it has come follow, with the nearest in the lowest 16 bits.
+  uint64_t wait_label = 0;
+  uint64_t awaited_tasks = 0;
 };
 
 /// The shared memory through which the tasks of one job on one node synchronize with each other and with the node. It
@@ -87,6 +90,9 @@ class TaskSegment {
     std::atomic<bool> has_open_dataset;
     /// The same for a C++ file stream.
     std::atomic<bool> has_cpp_stream;
+    /// As in PeerProgress.
+    std::atomic<uint64_t> wait_label;
+    std::atomic<uint64_t> awaited_tasks;
 
     /// As in wire::TaskTimes.
     alignas(SharedMemory::kAlignment) std::atomic<uint64_t> step_count;

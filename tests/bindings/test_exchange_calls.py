@@ -1,6 +1,7 @@
 """The matching rules of floe_exchange, from Python. Tasks 0 and 1 share a node with 6 tasks, and not with 3."""
 
 import itertools
+import re
 import textwrap
 
 import pytest
@@ -15,6 +16,20 @@ def run_step(task):
 {step}
     return floe.Step.DONE if task.step_index == 1 else floe.Step.NEXT
 client.run_task(run_step)
+"""
+# Returns whether the task has the sockets of a ring of 3 nodes: 2 for halos, and at least 1 for collectives.
+SHRINK_SOCKET_BUFFERS = """
+import contextlib, socket
+def shrink_socket_buffers():
+    count = 0
+    for descriptor in range(3, 256):
+        with contextlib.suppress(OSError):
+            wrapper = socket.socket(fileno=descriptor)
+            if wrapper.proto == socket.IPPROTO_TCP:
+                wrapper.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+                count += 1
+            wrapper.detach()
+    return count >= 3
 """
 JOB_NUMBERS = itertools.count()
 
@@ -89,3 +104,44 @@ def test_peer_that_omits_its_call_fails_the_job(run_job, call, peer_action, reas
             {peer_action}
     """
     assert f"called floe_exchange with task 1, which {reason} instead" in run_job(step, exit_code=1).stderr
+
+
+@pytest.mark.parametrize("call", ["receives=[(next, word)]", "sends=[(next, np.zeros(60000))]", "sends=[(next, word)]"])
+@pytest.mark.parametrize("cycle_length", ["3", "task.count"])
+def test_cycle_of_waiting_tasks_fails_the_job(run_job, call, cycle_length):
+    step = f"""
+        if task.index < {cycle_length}:
+            next = (task.index + 1) % {cycle_length}
+            task.exchange({call})
+    """
+    match = re.search(r"task (\d).* called floe_exchange with (.*) in a cycle", run_job(step, exit_code=1).stderr)
+    first, *others = map(int, re.findall(r"\d", match[1] + match[2]))
+    length = 6 if "and so on" in match[2] else 3
+    assert others == [(first + distance) % length for distance in range(1, min(length, 5) + 1)]
+
+
+def test_long_chain_of_waiting_tasks_is_no_cycle(run_job):
+    run_job("""
+        task.exchange(sends=[(next, np.zeros(40000))])
+        task.exchange(receives=[(previous, np.zeros(40000))])
+        if task.index == 0:
+            time.sleep(1.5)
+        else:
+            task.exchange(receives=[(previous, word)])
+        task.exchange(sends=[(next, word)])
+        if task.index == 0:
+            task.exchange(receives=[(previous, word)])
+    """, setup="import time")
+
+
+def test_full_socket_does_not_hold_up_a_call(run_job):
+    run_job("""
+        while task.allreduce(float(not shrink_socket_buffers() and task.count == 3)) > 0:
+            task.exchange([(next, word), (previous, word)], [(previous, word), (next, word)])
+        for _ in range(100):  # The nodes stop forwarding.
+            task.exchange([(next, word), (previous, word)], [(previous, word), (next, word)])
+        ghosts = np.zeros(45000)
+        task.exchange(sends=[(next, ghosts + task.index)])
+        task.exchange(receives=[(previous, ghosts)])
+        assert (ghosts == previous).all()
+    """, setup=SHRINK_SOCKET_BUFFERS)

@@ -156,7 +156,9 @@ void ChannelTable::send_update(RemoteChannel& channel, bool must_send) {
       .step_index = progress.step_index,
       .collective_count = progress.collective_count,
       .neighbor_barrier_count = progress.neighbor_barrier_count,
-      .offset = std::max<uint64_t>(channel.forwarded_offset, memory.get_output().consumed_offset)};
+      .offset = std::max<uint64_t>(channel.forwarded_offset, memory.get_output().consumed_offset),
+      .wait_label = progress.wait_label,
+      .awaited_tasks = progress.awaited_tasks};
   const uint64_t end_offset = is_forwarded ? memory.get_output().written_offset.load() : 0;
   // Bytes that the task overwrites meanwhile have been acknowledged, so nobody reads them.
   update.offset = std::max(update.offset, end_offset - std::min<uint64_t>(end_offset, memory.get_ring_size()));
@@ -169,10 +171,12 @@ void ChannelTable::send_update(RemoteChannel& channel, bool must_send) {
   }
   const bool must_acknowledge =
       update.needs_forwarding && update.acknowledged_offset - channel.acknowledged_offset >= memory.get_ring_size() / 8;
-  if (must_send || must_acknowledge || update.has_stalled || !update.bytes.empty() ||
+  const bool has_new_label = update.wait_label != 0 && update.wait_label != channel.wait_label;
+  if (must_send || must_acknowledge || has_new_label || update.has_stalled || !update.bytes.empty() ||
       update.needs_forwarding != channel.needs_forwarding) {
     channel.acknowledged_offset = update.acknowledged_offset;
     channel.stall_count = stall_count;
+    channel.wait_label = update.wait_label;
     channel.needs_forwarding = update.needs_forwarding;
     messenger_.send(channel.peer_node, update, kind == wire::ChannelKind::kHalo ? kPageLanes[0] : Lane::kControl);
   }
@@ -203,6 +207,8 @@ Result<> ChannelTable::handle_update(NodeId sender, const wire::ChannelUpdateT& 
   ChannelMemory::raise_offset(header.peer_step_index, update.step_index);
   ChannelMemory::raise_offset(header.peer_collective_count, update.collective_count);
   ChannelMemory::raise_offset(header.peer_neighbor_barrier_count, update.neighbor_barrier_count);
+  header.peer_awaited_tasks = update.awaited_tasks;
+  header.peer_wait_label = update.wait_label;
   header.is_forwarded = update.needs_forwarding;
   segment_.wake_tasks(TaskSegment::get_wake_mask(update.receiver_task));
   send_update(**channel, update.has_stalled);

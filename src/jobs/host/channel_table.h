@@ -46,6 +46,7 @@ class ChannelTable : public AsyncScope {
     /// As in the last ChannelUpdate that was sent.
     uint64_t acknowledged_offset = 0;
     uint64_t stall_count = 0;
+    uint64_t wait_label = 0;
     bool needs_forwarding = true;
   };
 

@@ -8,12 +8,14 @@
 #include "jobs/record/observed_files.h"
 #include "jobs/retry.h"
 #include "jobs/steps/step_window.h"
+#include "sync/cycle_detector.h"
 
 namespace floe {
 namespace {
 
 /// After this time the peers are listed again, since one may have finished and been dropped.
 constexpr Duration kDrainTimeout = 500ms;
+static_assert(kMaxTaskCount <= 1 << CycleDetector::kTaskIndexBitCount);
 
 }  // namespace
 
