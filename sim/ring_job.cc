@@ -24,7 +24,26 @@ Transfer make_word_transfer(uint32_t task_index, std::vector<uint64_t>& words) {
   return {task_index, words.data(), sizeof(uint64_t), words.size(), sizeof(uint64_t)};
 }
 
-Future<> exchange_messages(SimulatedProcess& /*process*/, SimulatedTask& task, Generation generation) {
+/// Passes messages around the ring in calls that only send or only receive. Each task but the first waits for the one
+/// before it, which is the longest chain of waits that is no cycle.
+Future<> relay_messages(SimulatedProcess& /*process*/, SimulatedTask& task, Generation generation) {
+  const uint32_t previous = (task.get_index() + task.get_count() - 1) % task.get_count();
+  std::vector<uint64_t> sent_words = make_message(generation, task.get_step_index(), task.get_index(), 0);
+  const std::vector<uint64_t> expected_words = make_message(generation, task.get_step_index(), previous, 0);
+  std::vector<uint64_t> received_words(expected_words.size());
+  const std::vector<Transfer> none;
+  const std::vector sends(1, make_word_transfer((task.get_index() + 1) % task.get_count(), sent_words));
+  const std::vector receives(1, make_word_transfer(previous, received_words));
+  for (const bool is_sending : {task.get_index() == 0, task.get_index() != 0}) {
+    Future<> call = is_sending ? task.exchange(sends, none) : task.exchange(none, receives);
+    co_await std::move(call);
+  }
+  FLOE_CHECK(received_words == expected_words, "task {} was relayed a wrong message in step {}", task.get_index(),
+             task.get_step_index());
+  co_return Ok{};
+}
+
+Future<> exchange_messages(SimulatedProcess& process, SimulatedTask& task, Generation generation) {
   const uint64_t step_index = task.get_step_index();
   const uint32_t count = task.get_count();
   const std::array peers{(task.get_index() + 1) % count, (task.get_index() + count - 1) % count};
@@ -42,6 +61,9 @@ Future<> exchange_messages(SimulatedProcess& /*process*/, SimulatedTask& task, G
   for (size_t direction = 0; direction < 2; ++direction) {
     FLOE_CHECK(received_words[direction] == make_message(generation, step_index, peers[1 - direction], direction),
                "task {} received a wrong message in step {}", task.get_index(), step_index);
+  }
+  if (step_index % 3 == 1 && count > 1) {
+    co_await relay_messages(process, task, generation);
   }
   if (step_index % 3 == 0) {
     const std::vector<double> values(1, static_cast<double>(generation + step_index + task.get_index()));

@@ -68,7 +68,7 @@ class SimulatedCluster::NodeProcess : public AsyncScope {
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Promise<Packet>> pending_calls_;
   SimulatedSharedFiles shared_files_;
-  SimulatedLauncher launcher_{machine_.clock};
+  SimulatedLauncher launcher_{machine_.clock, &machine_.network};
   Node node_;
 };
 

@@ -50,6 +50,11 @@ Future<> SimulatedProcess::wait_for_wake(SimulatedSharedMemory& memory, uint32_t
   return woken_.wait();
 }
 
+std::unique_ptr<ChannelSocket> SimulatedProcess::take_socket(uint64_t socket_id) {
+  return launcher_.network_ ? launcher_.network_->take_task_socket(socket_id, guard([this] { woken_.notify_all(); }))
+                            : nullptr;
+}
+
 Future<Packet> SimulatedProcess::call_packet(Packet request) {
   Promise<Packet> reply;
   Future<Packet> future = reply.get_future();

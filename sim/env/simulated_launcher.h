@@ -7,6 +7,7 @@
 
 #include "env/clock.h"
 #include "env/task_launcher.h"
+#include "sim/env/simulated_network.h"
 #include "sim/env/simulated_shared_memory.h"
 #include "sim/env/simulated_task_files.h"
 #include "wire/dispatcher.h"
@@ -45,6 +46,8 @@ class SimulatedProcess : public AsyncScope {
   /// Returns null if the node has destroyed it.
   std::shared_ptr<SimulatedSharedMemory> find_shared_memory(uint64_t memory_id) const;
   Future<> wait_for_wake(SimulatedSharedMemory& memory, uint32_t mask);
+  /// Returns null if the node no longer offers it. Its events end a `wait_for_wake`.
+  std::unique_ptr<ChannelSocket> take_socket(uint64_t socket_id);
 
   /// Sends `request` on the process's connection to its node.
   template <typename Reply = Ok, typename Request>
@@ -80,7 +83,8 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   /// The ids of processes' connections start here, clear of those that a test gives to plain clients.
   static constexpr uint64_t kFirstClientId = uint64_t{1} << 40;
 
-  explicit SimulatedLauncher(Clock& clock) : clock_(clock) {}
+  /// Without `network`, its processes get no sockets.
+  explicit SimulatedLauncher(Clock& clock, SimulatedNetwork* network = nullptr) : clock_(clock), network_(network) {}
 
   void register_program(std::string path, Program program) { programs_[std::move(path)] = std::move(program); }
 
@@ -123,6 +127,7 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
   class ProcessHandle;
 
   Clock& clock_;
+  SimulatedNetwork* network_;
   /// By id.
   std::vector<std::weak_ptr<SimulatedSharedMemory>> memories_;
   std::map<std::string, Program> programs_;

@@ -73,6 +73,14 @@ void SimulatedNetwork::connect(NodeId peer, Lane /*lane*/) {
 
 bool SimulatedNetwork::has_task_sockets() const { return fabric_.options_.has_task_sockets; }
 
+Future<std::shared_ptr<TaskSocket>> SimulatedNetwork::open_task_socket(NodeId peer, uint64_t socket_id) {
+  return fabric_.task_sockets_.open_socket(self_, clock_, peer, socket_id);
+}
+
+std::unique_ptr<ChannelSocket> SimulatedNetwork::take_task_socket(uint64_t socket_id, Callback on_event) {
+  return fabric_.task_sockets_.take_socket(self_, clock_, socket_id, std::move(on_event));
+}
+
 void SimulatedNetwork::disconnect(NodeId peer) {
   fabric_.visit_links(self_, peer, [](NetworkFabric::Link& link) { link.queued.clear(); });
 }
@@ -84,6 +92,7 @@ NodeId SimulatedNetwork::get_relay(NodeId peer) {
 
 void SimulatedNetwork::stop_process() {
   is_running_ = false;
+  fabric_.task_sockets_.stop_node(self_);
   relay_hints_ = {};
   dialed_relay_by_peer_.clear();
   known_peers_.clear();
@@ -103,7 +112,12 @@ void SimulatedNetwork::start_process() {
 }
 
 NetworkFabric::NetworkFabric(Scheduler& scheduler, uint64_t seed, NetworkOptions options)
-    : scheduler_(scheduler), random_(seed), options_(options) {}
+    : scheduler_(scheduler),
+      random_(seed),
+      options_(options),
+      task_sockets_(scheduler, ~seed, [this](NodeId sender, NodeId receiver) {
+        return !is_blocked(sender, receiver) && find_running_node(receiver) != nullptr;
+      }) {}
 
 SimulatedNetwork& NetworkFabric::add_node(NodeId node, Clock& clock) {
   const auto [entry, is_new] = nodes_.try_emplace(node, *this, node, clock);

@@ -11,6 +11,7 @@
 #include "env/network.h"
 #include "env/random.h"
 #include "sim/env/scheduler.h"
+#include "sim/env/simulated_task_sockets.h"
 
 namespace floe::sim {
 
@@ -29,7 +30,7 @@ struct NetworkOptions {
   /// After this time, a node that has packets for a blocked peer dials it through the relay of its hint. Both then
   /// keep that relay while it reaches them.
   Duration relay_delay = kForever;
-  /// Collectives then run over channels. No socket ever opens, so the nodes forward them.
+  /// Channels between nodes then get sockets, and collectives run over channels.
   bool has_task_sockets = false;
 };
 
@@ -53,6 +54,9 @@ class SimulatedNetwork : public Network {
   bool has_task_sockets() const override;
   void set_relay_hints(RelayHints hints) override { relay_hints_ = std::move(hints); }
   NodeId get_relay(NodeId peer) override;
+  Future<std::shared_ptr<TaskSocket>> open_task_socket(NodeId peer, uint64_t socket_id) override;
+  /// As in TaskSocketFabric.
+  std::unique_ptr<ChannelSocket> take_task_socket(uint64_t socket_id, Callback on_event);
 
   /// Discards the packets that this node has not transmitted, and those in transit to it. Peers keep the packets
   /// that they have not begun to transmit.
@@ -178,6 +182,7 @@ class NetworkFabric {
   TrafficCounters total_sent_;
   SimulatedNetwork::Port uplink_{{options_.uplink_bytes_per_second, 0s}, {options_.uplink_bytes_per_second, 0s}};
   std::map<NodeId, SimulatedNetwork> nodes_;
+  TaskSocketFabric task_sockets_;
   std::map<std::tuple<NodeId, NodeId, Lane>, Link> links_;
   absl::btree_map<NodeId, absl::btree_set<NodeId>> neighbors_;     ///< The peers with a link in either direction.
   absl::btree_map<std::pair<NodeId, NodeId>, TimePoint> blocked_;  ///< With the time of the block.

@@ -41,7 +41,7 @@ Future<> SimulatedTask::open_channels(SimulatedProcess& process, SimulatedTask& 
     channels.add_channel(key, std::move(memory), reply);
   }
   for (TaskChannel* channel : channels.take_socket_offers()) {
-    channel->set_socket(nullptr);
+    channel->set_socket(process.take_socket(channel->get_socket_id()));
   }
   co_return Ok{};
 }
