@@ -45,8 +45,54 @@ The scheduler shares a busy core among sessions. With all ranks in one session, 
 session, which favours MPI on 2 nodes. The next step is a Release build on idle cores. The suspects are the second copy of sends above 512 KiB, the signal at the
 end of each step, and the node, which polls on the task's core for 50 ms after each notification.
 
+## The first profile
+
+On a Xeon virtual machine, on 8 reserved cores while compilers ran on the others. Single runs vary by 10%, so most figures are per call, from a preloaded tracer.
+
+| Case | Floe | MPI over TCP |
+|---|---|---|
+| Jacobi 1024, the exchange of 8 KiB with two peers; 5th percentile | 25 us, of which 7 are AES-GCM | 29 to 32 us |
+| The same, from the end of a step to the next; 5th percentile | 22 us | 0 |
+| The same, the kernel; median | 145 to 148 us | 151 to 152 us |
+| floe-ocean at 1 degree, as shares of 8 cores: the kernel | 72% | 72% |
+| Packing; encryption; system calls and polling; nodes and etcd | 4%; 2%; 16%; 3% | 6%; 0; 20%; 1% |
+
+The space's small shared pages cost the kernel nothing here, since MPI's `malloc` has no huge pages either. What stands in the way of short steps is the signal
+at the end of each: a `sendmsg` on loopback takes 8 to 12 us. No message can carry it, because a task may read its neighbour's pages or files before its next exchange.
+
+| Change | Gain alone | Kept |
+|---|---|---|
+| `sendmsg` and `recvmsg` without libfloe's interception or its seccomp filters, and inlining | 229 (195 to 281) to 245 (226 to 268) steps/s of 100 exchanges: within the noise | Yes |
+| No spinning if the node has more tasks than cores. It was 16% of the profile. | 27.9 to 30.5 steps/s: 64 tasks on 8 nodes of one core | Yes |
+| Such a task sleeps at once if the node has several cores | 38 to 46 for floe-ocean, 35 to 41 for `layers`, 2,675 to 2,963 for Jacobi: 32 tasks on 8 cores | Yes |
+| The same on one core | From 13% slower to 8% faster | No |
+| Binding those 32 tasks to cores, 4 each | 38 to 53, 35 to 45, 2,675 to 3,924 | No. Uneven tasks would need a second balancer inside the node. It is the largest gain left. |
+| `SCHED_BATCH` for them | From 6% slower to 15% faster | No |
+| Declared neighbours in place of floe-ocean's barrier, as a bound for a barrier over channels | 71.9 (68.6 to 77.3) to 68.8 (64.9 to 74.9) | No |
+| Nodes that do not poll | 71.9 to 68.3 (63.1 to 81.1) | No |
+| A ring of 4 MiB, so that 1.2 MB needs no second copy | 40.0 to 39.9 | No, nor an overlap test that would save that copy |
+| A ring of 32 KiB, which stays in the cache | 245 to 154, since each message is then acknowledged by another | No |
+
+From each language, four periodic faces of a tile of 20 x 20 x 30 to the task itself (`bench/bindings/run.py`), in us, medians of 5:
+C 6.4, C++ 7.8, Fortran 10.8 and Python 44.5; with kept transfers 5.9 to 8.1. A cache of the encoded views took their conversion in Python from 55 to 20 us.
+
+## Cycles
+
+A task that has waited 700 ms for a peer's call publishes a label (`sync/cycle_detector`), which travels with the progress that a stall already fetches. A detector
+at the job's home would have needed a consistent snapshot. The label of the lowest task does not work: one from an earlier wait circulates for ever and hides the cycle.
+
+An edge must be certain, or a slow job would fail. Whether a send fits in the ring depended on late acknowledgements. So a call now waits for its match exactly if
+it receives, or if its unmatched bytes exceed three quarters of the ring.
+
+## Simulated sockets
+
+`TaskSocketFabric` carries whole records, with resets, silence, corruption and capacities of 1 to 1,000 records. In its first run 4 of 150 seeds hung. A call waited for
+its socket to drain, though the peer had the bytes from its node, had withdrawn the forwarding, and was in another call. A ring that sends in one call and receives in
+the next hung too, if the sockets' buffers were smaller than the messages. A socket that has been blocked since a stall now holds up no call.
+
 ## Not done
 
-- The simulator has no sockets. It draws the forwarded path with rings of 1 KiB, and `tests/test_exchange.py` closes, blocks and corrupts real sockets.
 - `floe_neighbor_barrier`, and the barrier between the steps of a job without neighbours, still go through the nodes.
 - A node holds three descriptors for each channel. An all-to-all exchange among hundreds of tasks of one node exhausts them, which fails the job.
+- A wait of over 100 ms turns on forwarding, so up to a ring of the next message travels twice.
+- The tasks' sockets have no priority over a flush. This machine has no `netem`, so no change was timed at a long round trip.

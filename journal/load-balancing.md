@@ -58,3 +58,21 @@ allocates fresh memory at only 200 to 240 MB/s, and contiguous blocks send most 
 A task must start inside its share of the cores, because OpenMP reads its affinity once. The node's threads allocate the
 frames, so first touch does not place them. A memory policy on the frame file would miss streamed and prefetched pages, so the node
 calls `migrate_pages` on each bound task. That call has not run on a machine with several NUMA nodes.
+
+## Three dimensions, and more tasks than cores
+
+`balance.py --cases uneven-3d` has 64 tasks on 8 cores, beside MPI's 8 equal bands. A quarter of the rows cost 6 to 9 times as much. Each figure is from three runs on a Xeon
+virtual machine, after the two or three moves of the first 15 s. Perfect balance follows from MPI's times with and without that work.
+
+| Case | Relative to MPI | Perfect balance | Target |
+|---|---|---|---|
+| 25 substeps, 8 nodes | **1.80 (1.69 to 1.93): missed** | 2.7 | 2.0 |
+| 25 substeps, 2 nodes of 4 cores | **1.95 (1.89 to 2.06): missed** | 2.7 | 2.0 |
+| 3 substeps, as with wide halos; 8 nodes | 2.35 (2.27 to 2.48) | 3.0 | 2.0 |
+
+The placement is the best one: 3 heavy tasks on a node, or 16 to 19 light ones. But a step takes the slowest node's time in each phase. The heavy nodes need 50 ms for
+the levels, and the light ones then 19 ms for the substeps. With 16 tasks on a core, a substep costs each 25 us of computation and 30 us for the switch and the exchange,
+all with cold caches: no function of those has 5% of the profile. [Sleeping and `SCHED_BATCH`](halo-exchange.md#the-first-profile) gave 12.6 to 13.2 steps/s in place of 13.7.
+
+The model took 5 to 8 tasks on 4 cores as equally slow. With equal total work on 8 cores and steps of 1 to 100 ms, one run each, 10 tasks ran at 0.74 to 1.05 times the
+speed of 16, where it predicted 0.63, and 12 tasks at 0.86 to 0.92, against 0.75. The factor is now a third of the way from the tasks per core to the next integer.
