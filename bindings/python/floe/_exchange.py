@@ -4,7 +4,7 @@ import functools
 import itertools
 import operator
 import struct
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Union
 
 import numpy as np
@@ -13,6 +13,7 @@ from floe._arrays import Array
 from floe._errors import InvalidArgumentError
 
 Transfers = Union[Mapping[int, Array], Iterable[tuple[int, Array]]]
+_Integers = tuple[int, ...]
 
 _TRANSFER = struct.Struct("@IPNNn")  # floe_transfer. A negative stride wraps around.
 _MAX_CACHED_ROW_COUNT = 4096  # A row may need a transfer, so this bounds the cache to 40 MiB.
@@ -22,11 +23,12 @@ def _encode_view(task_index: int, view: Array) -> bytes:
     address = view.__array_interface__["data"][0]
     if view.flags.c_contiguous:
         return _TRANSFER.pack(task_index, address, view.nbytes, 1, 0)
-    encode = _encode_cached_strides if view.size <= _MAX_CACHED_ROW_COUNT * view.shape[-1] else _encode_strides
-    return encode(operator.index(task_index), address, view.shape, view.strides, view.itemsize)
+    arguments = (operator.index(task_index), address, view.shape, view.strides, view.itemsize)
+    is_small = view.size <= _MAX_CACHED_ROW_COUNT * view.shape[-1]
+    return _encode_cached_strides(*arguments) if is_small else _encode_strides(*arguments)
 
 
-def _encode_strides(task_index: int, address: int, shape: Sequence[int], strides: Sequence[int], size: int) -> bytes:
+def _encode_strides(task_index: int, address: int, shape: _Integers, strides: _Integers, size: int) -> bytes:
     """One transfer covers the last axes that are contiguous, and then those that have one stride."""
     axes = [axis for axis in zip(shape, strides) if axis[0] != 1]
     while axes[-1][1] == size:
