@@ -46,11 +46,12 @@ class Leader : public AsyncScope {
   Future<> yield_to_generation_member();
   uint64_t get_highest_promised_term() const;
   bool has_quorum_contact() const;
-  Future<> retry_restore_after_restart(wire::RestoreRequestT request);
   /// Returns the silent participants whose memory may still hold a write that a restore must not discard by itself.
   std::vector<NodeId> list_possible_writers() const;
   bool is_powering_on() const;
+  Future<> lead_generation();
 
+  // leader_restore.cc
   Future<wire::RestoreReplyT> restore_unless_halting(wire::RestoreRequestT request);
   /// Whether a restore or a thaw with this ticket has begun.
   Result<bool> has_request_begun(const wire::RequestTicket& ticket) const;
@@ -66,13 +67,17 @@ class Leader : public AsyncScope {
                                       std::shared_ptr<const LoadedCut> loaded_cut = nullptr);
   Future<wire::RestoreReplyT> restore_backup(wire::RestoreBackupRequestT request);
   Future<wire::RestoreReplyT> restore_groups(wire::RestoreRequestT request);
-  Future<> lead_generation();
+  Future<> retry_restore_after_restart(wire::RestoreRequestT request);
   void roll_back();
+
+  // leader_thaw.cc
   Future<> drop_lost_nodes_before_thaw(ThawCause cause, wire::RequestTicket ticket);
   /// Fails if a thaw would have to restore the freeze, and the cut cannot be read.
   Future<> check_freeze_restorable();
   Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
   Future<> handle_thaw(wire::RequestTicket ticket);
+
+  // leader_status.cc
   Future<wire::StatusReplyT> get_status();
 
   Hooks hooks_;

@@ -5,10 +5,9 @@
 namespace floe {
 namespace {
 
-Duration get_lease_time(const LeaderContext& context) {
+Duration get_present_lease_time(const LeaderContext& context) {
   const ClusterRecord& record = context.get_record();
-  return std::min(floe::get_lease_time(context.options.node_timeout, record.members.size()),
-                  get_max_lease_time(record));
+  return std::min(get_lease_time(context.options.node_timeout, record.members.size()), get_max_lease_time(record));
 }
 
 /// Allows for clocks that are each off by 10%: the holder's slow and the leader's fast.
@@ -49,7 +48,7 @@ Future<wire::RenewLeaseReplyT> LeaseGranter::grant(NodeId node, wire::RenewLease
   co_await check_holder(node, request);
   co_await confirm_leadership();
   co_await check_holder(node, request);
-  const Duration lease_time = get_lease_time(context_);
+  const Duration lease_time = get_present_lease_time(context_);
   TimePoint& end_time = end_time_by_node_.try_emplace(node, inherited_end_time_).first->second;
   end_time = std::max(end_time, request_time + add_skew_margin(lease_time));
   co_return wire::RenewLeaseReplyT{.seconds = to_seconds(lease_time)};
