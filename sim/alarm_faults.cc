@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cli/status/protection.h"
+#include "control/disk_state.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
 #include "sim/env/sampling.h"
@@ -115,8 +116,12 @@ class FaultyAlarm {
           victims.insert(draw_element(random_, holders));
         }
         break;
-      case AlarmFault::kHungDisk:
-        return holders.size() >= 3 ? std::vector{draw_element(random_, holders)} : std::vector<NodeId>();
+      case AlarmFault::kHungDisk: {
+        // Two old disks that a power-on has found count as lost until they are repaired.
+        const NodeId node = draw_element(random_, holders);
+        const bool is_third_loss = subtract_nodes(list_unreliable_disks(record), {node}).size() >= 2;
+        return holders.size() >= 3 && !is_third_loss ? std::vector{node} : std::vector<NodeId>();
+      }
       case AlarmFault::kPacketLoss:
         return list_participants(record);
       case AlarmFault::kBrokenLink:
