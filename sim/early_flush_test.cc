@@ -1,4 +1,4 @@
-// The early flush of a freeze, beside a job that writes each page many times in a step.
+// The early flush of a freeze that waits for a step.
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -16,6 +16,16 @@ Future<wire::StepResult> rewrite_pages(SimulatedProcess& process, SimulatedMachi
     co_await sleep_for(machine.clock, 10ms);
   }
   co_return wire::StepResult::kNext;
+}
+
+/// A step that never ends.
+Future<wire::StepResult> write_pages_slowly(SimulatedProcess& process, SimulatedMachine& machine,
+                                            PageIndex first_page) {
+  const ClientThread thread{process.get_client(), 0};
+  for (uint64_t count = 0;; ++count) {
+    co_await machine.mapping.store(thread, (first_page + count % 4) * kPageSize, count);
+    co_await sleep_for(machine.clock, 20ms);
+  }
 }
 
 using EarlyFlushTest = ScriptedCluster;
@@ -37,6 +47,23 @@ TEST_F(EarlyFlushTest, RewrittenPagesAreFlushedOnlyAFewTimes) {
   EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
   EXPECT_TRUE(reply.interrupted_jobs.empty());
   EXPECT_LE(writeback.get_written_count() - initial_count, 5 * kRewrittenPageCount);
+}
+
+// The time to fill the pipeline to slow disks is no reason to end the wait, since the early flush can remove it.
+TEST_F(EarlyFlushTest, FreezeOnSlowDisksWaitsForHalfOfItsTime) {
+  options.node_count = 2;
+  options.node.deadline = 5s;
+  options.world.disk.bytes_per_second = 35'000;
+  step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return write_pages_slowly(process, machine, first_page);
+  };
+  start_cluster();
+  run_job({kNode0});
+  run_for(3s);
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  run_for(2300ms);
+  EXPECT_EQ(get_probe_count("control.mid_step_cut"), 0);
+  expect_completed(std::move(freeze));
 }
 
 }  // namespace

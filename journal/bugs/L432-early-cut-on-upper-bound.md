@@ -7,4 +7,6 @@ State: fixed
   falling credit also left no time for the commits and the disks' latency, so writers could force that moment.
 - **Fix.** In the first half of the time, the last safe moment only stops the writes. They resume once the early flush has made room.
   The credit leaves the fixed part of the flush its time. The oracle is unchanged.
-- **Test.** `AlarmAfterManyWrites`.
+- **Second cause.** Seed 1645 cut after 2.0 of 5 s. The part of the flush that was taken to remain with no dirty page included 1.3 s to fill the pipeline to slow disks,
+  which the early flush removes. The first half of the wait now leaves it out.
+- **Tests.** `AlarmAfterManyWrites` and `FreezeOnSlowDisksWaitsForHalfOfItsTime`.

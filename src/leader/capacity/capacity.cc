@@ -73,7 +73,7 @@ double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& ho
 
 /// With a null `dirty_count`, no page is dirty.
 Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeReportT::*dirty_count,
-                            const PageCounts& added_credit, double cluster_rate) {
+                            const PageCounts& added_credit, double cluster_rate, bool has_latency = true) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   std::vector<FlushLoad> loads;
   double total_bytes = kPageSize;
@@ -86,7 +86,7 @@ Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeRep
     loads.push_back({.byte_count = static_cast<double>(page_count * kPageSize + report.manifest_bytes),
                      .drain_rate = std::max(1.0, report.drain_rate),
                      .shared_drain_rate = std::max(1.0, report.shared_drain_rate),
-                     .latency_seconds = report.flush_latency_seconds});
+                     .latency_seconds = has_latency ? report.flush_latency_seconds : 0});
     total_bytes += loads.back().byte_count;
     is_saturated |= report.is_short_of_credit && report.credit_stall_fraction >= kSaturatedStallFraction;
   }
@@ -219,6 +219,10 @@ Duration predict_present_flush_time(const LeaderContext& context) {
 
 Duration predict_fixed_flush_time(const LeaderContext& context) {
   return predict_flush_time(context, nullptr, {}, get_cluster_drain_rate(context));
+}
+
+Duration predict_empty_flush_time(const LeaderContext& context) {
+  return predict_flush_time(context, nullptr, {}, get_cluster_drain_rate(context), false);
 }
 
 Duration predict_flush_time_of(const LeaderContext& context, const PageCounts& page_counts) {

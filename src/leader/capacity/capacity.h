@@ -65,8 +65,10 @@ double get_credited_drain_rate(const LeaderContext& context, const std::vector<N
 Duration predict_flush_time(const LeaderContext& context, const PageCounts& added_credit = {});
 /// The same for the pages that are dirty now.
 Duration predict_present_flush_time(const LeaderContext& context);
-/// The part of that time which remains with no dirty page: the manifests, the latency of the disks, and the commits.
+/// The part of that time which does not fall with the credit: the manifests, the latency of the disks, and the commits.
 Duration predict_fixed_flush_time(const LeaderContext& context);
+/// The part which remains with no dirty page: the manifests and the commits.
+Duration predict_empty_flush_time(const LeaderContext& context);
 /// The same as `predict_flush_time`, for exactly `page_counts`.
 Duration predict_flush_time_of(const LeaderContext& context, const PageCounts& page_counts);
 /// The time for the forecast pages from the request of a freeze, which first waits for a step boundary.

@@ -283,7 +283,7 @@ Duration CutAttempt::get_remaining_wait_time(wire::CutKind kind) const {
   }
   Duration reserved_time = total_wait_time_ / 2;
   if (kind == wire::CutKind::kFreeze) {
-    reserved_time = std::max(reserved_time, get_freeze_reserve(predict_fixed_flush_time(context_), total_wait_time_));
+    reserved_time = std::max(reserved_time, get_freeze_reserve(predict_empty_flush_time(context_), total_wait_time_));
     reserved_time = std::min(reserved_time, get_freeze_reserve(predict_present_flush_time(context_), total_wait_time_));
   }
   return std::max<Duration>(wait_deadline_ - context_.clock.now() - reserved_time, 0s);
