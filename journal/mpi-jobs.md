@@ -27,7 +27,16 @@ The ranks save at the call after the highest that any has made, so none waits fo
 | No polling by agents or their nodes, and wake-ups at common instants | 0.63 to 1.15 | 0.87 to 1.16. The variation hides any gain. By the polling policy, a node had spun for 50 ms of every 250. |
 
 A program that does not load libfloe still had its `writev` observed. That conversion is now in a preloaded library, for all ranks of Open MPI.
-On 8 cores of a shared Xeon, a program without libfloe had 0.77 of mpirun's speed before, with 100 us steps over TCP.
+On 8 cores of a shared Xeon, `mpi.py speed --tcp` with a program without libfloe gave these ratios of medians. Single runs vary by 10%.
+
+| | 60 to 100 us steps | 240 us steps |
+|---|---|---|
+| Before | 0.77 (3 pairs) | Not measured |
+| With the library | 1.15 (7 pairs), 0.988 (17) | 0.89 (7), 0.945 (17), 0.992 (9) |
+| And the watchdogs of all agents wake at common instants | Not measured | 0.977 (21) |
+
+`perf` shows what remains: the seccomp filter takes 0.56% of each core, and the agents, their watchdogs and their observers 0.45%. The watchdogs had woken at different times,
+so each delayed all ranks. They now coincide, but the variation hides the gain.
 
 ## The stall of a checkpoint
 The ranks waited for the agents' copy into the space and for the cut's stop point.

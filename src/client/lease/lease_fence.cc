@@ -213,7 +213,13 @@ Duration LeaseFence::update() {
   if (wake_futex_waiters()) {
     futex_poll_end_ = now + kFutexPollDuration;
   }
-  return now < futex_poll_end_ ? kFutexPollPeriod : std::clamp((expiry - now) / 3, kMinUpdatePeriod, kMaxUpdatePeriod);
+  // An update preempts its task, which delays all tasks of the job. So those of all machines coincide.
+  constexpr Duration kEarlyWakeUpTolerance = 2ms;
+  const Duration phase =
+      (std::chrono::system_clock::now().time_since_epoch() + kEarlyWakeUpTolerance) % kMaxUpdatePeriod;
+  return now < futex_poll_end_ ? kFutexPollPeriod
+                               : std::min(std::max((expiry - now) / 3, kMinUpdatePeriod),
+                                          kMaxUpdatePeriod - phase + kEarlyWakeUpTolerance);
 }
 
 void LeaseFence::end_futex_waits() {
