@@ -158,6 +158,8 @@ Result<> Launch::start_launcher(const std::string& launcher) {
     for (const auto& [name, value] : Variables{{"plm", "rsh"},
                                                {"plm_rsh_agent", shell},
                                                {"plm_rsh_no_tree_spawn", "1"},
+                                               // mpirun refuses more attached daemons than this, by default 128.
+                                               {"plm_rsh_num_concurrent", fmt::to_string(hosts.size())},
                                                {"if_base_do_not_resolve", "1"},
                                                {"rtc", "^hwloc"},
                                                {"ess_base_forward_signals", "none"},

@@ -58,6 +58,7 @@ def cluster(tmp_path, tmp_path_factory, implementation):
     variables = {**MPI_ENVIRONMENT, **select_implementation(implementation, tmp_path)}
     # UCX identifies a machine by its kernel and its devices, which these machines share.
     variables.update(UCX_TLS="tcp,self", UCX_NET_DEVICES="all")
+    variables.update(OMPI_MCA_plm_rsh_num_concurrent="1")  # As its default is for more than 128 machines.
     with SeparateMachines(4, [tmp_path_factory.getbasetemp(), get_build_directory()]) as machines:
         machines.initialize(4, checkpoint_interval="off", node_timeout="5s")
         for node in range(4):
