@@ -25,5 +25,18 @@ TEST(PollerTest, BlocksIfPollingFindsNothing) {
   EXPECT_EQ(block_count, 100);
 }
 
+TEST(PollerTest, CountsTheLoadPerCoreOfTheAffinity) {
+  std::jthread([] {
+    cpu_set_t cores{};
+    CPU_SET(::sched_getcpu(), &cores);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof(cores), &cores), 0);
+    const std::jthread competitor([](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+      }
+    });
+    EXPECT_GE(Poller::read_machine_load(), 1);
+  });
+}
+
 }  // namespace
 }  // namespace floe::ipc

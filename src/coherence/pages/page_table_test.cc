@@ -124,6 +124,15 @@ TEST(PageTableTest, KeepsAReferenceValidUntilTheCallbackReturns) {
   EXPECT_EQ(table[5].awaiting, Awaiting::kReadGrant);
 }
 
+TEST(PageTableTest, KeepsExtraBlocksUnpacked) {
+  QueueExecutor executor;
+  PageTable table;
+  table.set_extra_block_count(3 * PageTable::kMaxUnpackedBlockCount);
+  table.set_awaiting({0, kPageCount}, Awaiting::kLoad);
+  executor.run_callbacks();
+  EXPECT_EQ(table.get_unpacked_block_count(), kPageCount / PageTable::kBlockPageCount);
+}
+
 TEST(PackedEntriesTest, StoresOneRunForConsecutivePagesAndForgetsReplacedStripes) {
   PackedEntries packed;
   EntryBlock entries;
