@@ -21,6 +21,7 @@ class ZipfLoad:
 
     def __init__(self, cluster: LocalCluster, mode: str, arguments: argparse.Namespace) -> None:
         self._mode = mode
+        self._running_clients: set[int] = set()
         # The build directory may be that of another commit, with this program copied into it.
         environment = ["/usr/bin/env", f"LD_LIBRARY_PATH={get_build_directory() / 'lib'}"]
         program = [*environment, str(get_program("zipf_benchmark"))]
@@ -37,6 +38,11 @@ class ZipfLoad:
         assert line, self._process.communicate()[1]
         report: Json = json.loads(line)
         return report
+
+    def has_every_client_run(self) -> bool:
+        counts = self.take_report()["operation_counts"]
+        self._running_clients.update(index for index, count in enumerate(counts) if count > 0)
+        return len(self._running_clients) == len(counts)
 
     def measure_phase(self, name: str, action: Callable[[], object]) -> None:
         self.take_report()
@@ -69,7 +75,7 @@ def measure_mode(mode: str, arguments: argparse.Namespace) -> None:
     with LocalCluster(arguments.directory) as cluster:
         cluster.create(arguments.nodes, checkpoint_interval="off")
         load = ZipfLoad(cluster, mode, arguments)
-        wait_until(lambda: all(load.take_report()["operation_counts"]), "every client runs")
+        wait_until(load.has_every_client_run, "every client runs")
         load.measure_phase("warm-up", lambda: time.sleep(arguments.seconds / 2))
         load.measure_phase("steady", lambda: time.sleep(arguments.seconds))
         load.measure_phase("checkpoint", repeat_checkpoints)
