@@ -47,7 +47,30 @@ there. It [lost on one machine](remote-memory.md) at first, and [gained later](p
 - In a region of one chunk, the first writer claimed every other task's pages. Nothing is claimed there now.
 - The first interleaved test passed without claims, because its fields had a constant stride, which is prefetched.
 
+## Passes that read first or skip pages
+
+The three-dimensional floe-ocean took 53 s for its first step on 16 machines, with serial ownership transfers. It writes only the wet tracers at the start, and then
+reads every page. The likely cause: a read made the home the owner, and a claim needed wholly owned and written chunks behind it.
+
+- A node that writes a region now claims at reads of zero pages too, and skipped chunks do not end a pass.
+- Claimed pages, and those that a home took, count as unused, so a wrong owner gives them up in bulk.
+- After two chunks that are half used, frames are allocated ahead and each chunk is mapped whole. Unlike `ChunkFiller`'s, those pages are never reclaimed: the model
+  writes zeros to land in every step, and would lose and regain them for ever. One chunk in 16 is left to faults, so a pass that turns sparse wastes at most 30 MiB.
+
+| 4 nodes on one machine, ETOPO20, 41 levels, one run each | First step | Faults a node | Those that waited |
+|---|---|---|---|
+| 8 tasks: before | 0.81 s | | |
+| The new claims | 0.72 s | 16,000 | 34 to 71 |
+| With whole chunks | 0.32 s | 1,600 to 2,400 | 30 to 43 |
+| 16 tasks, `--refine 2`, 1.2 ms added to each message: claims at writes only | 2.38 s | 60,000 | 75 to 291 |
+| With all changes | 1.12 s | 6,000 | 74 to 332 |
+
+The old code was not run with that delay, and the 53 s were not reproduced on one machine. `paging.py`'s first touches did not change. Starting `layers`, whose nodes
+each write an eighth of every MiB, takes about 0.3 s longer: 2.5 s with the cluster's start.
+
 ## Open
+
+Such pieces of a shared array still take about six transfers each. A writer also takes zero pages one window at a time from a node that has read them.
 
 Where nodes write alternate pages, one that runs ahead claims the pages of the others, which then take three hops in place of
 two. That was not timed. The Promela model has no refused claim; the simulator's seeds reach it.

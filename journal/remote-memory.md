@@ -86,6 +86,29 @@ is restored. It saw a mask of one core after 2,364 of 5,000 misses. A thread tha
 counted its cores, would keep that one core for good. The node would also queue behind a thread that goes on to compute. The
 kernel has a wake-up on the current core (WF_CURRENT_CPU), but userfaultfd does not offer it. The other two gained nothing certain.
 
+### On a Xeon
+Three alternating runs on 8 cores, with the nodes made to poll as on an idle machine. The floor is a fault around a round trip of plain TCP, with no cipher and
+no write protection.
+
+| | p50, us | p99, us |
+|---|---|---|
+| Floor | 23.5 to 24.3 | 47 to 66 |
+| Floe | 48 to 53 | 129 to 273 |
+
+Of a miss of 56 us, the thread takes 4, the two event loops with the owner's write protection 44, and the page table thread with the wake-up 8. Nothing was changed.
+
+## Hot pages
+48 nodes on 8 cores used one page for 3 s, through a checkpoint. Nothing starved or failed, so nothing was changed.
+
+| Each node | Misses of a thread | p50, ms | Longest, ms |
+|---|---|---|---|
+| Increments one word | 74 to 89 | 27 | 316 |
+| One does, and 47 read it | 594 to 667 | 2.4 to 3.0 | 43 |
+| Stores a word that spans two pages | 56 to 79 | 30 | 726 |
+
+Writers queue at the home, which serves about 1,400 transfers a second there, and 2,400 on 8 nodes. `zipf.py --nodes 48 --pages 64 --write-fraction 0.5` has a p99 of 95 ms
+with pointers, and every value is right. Under continuous checkpoints its clients' shares range from 0.3 to 6.3%, and the longest access takes 1.4 s.
+
 ## Scans
 CPU seconds for each GiB, loaded, before the third lane: the owner's event loop spent 0.6 in `send`, 0.5 in AES-GCM
 (OpenSSL 3.0 does 2.9 GB/s) and 0.45 in `pread`; the reader's 0.75 in `pwrite` and 0.5 in AES-GCM. The cipher was already
