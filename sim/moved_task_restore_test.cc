@@ -46,6 +46,8 @@ class MovedTaskRestore : public ScriptedCluster {
     return round_trip_count;
   }
 
+  /// Each step first reads all of its source level, and then writes scattered pages of it, as for ghost cells.
+  bool has_ghost_cells = false;
   std::array<std::vector<StepTimes>, 2> steps_by_task;
 
  private:
@@ -56,6 +58,12 @@ class MovedTaskRestore : public ScriptedCluster {
     const PageIndex source = test.first_page + (2 * task.get_index() + step_index % 2) * kLevelPageCount;
     const PageIndex target = test.first_page + (2 * task.get_index() + (step_index + 1) % 2) * kLevelPageCount;
     const TimePoint start_time = test.cluster->get_scheduler().now();
+    for (uint64_t offset = 0; test.has_ghost_cells && offset < kLevelPageCount; ++offset) {
+      co_await machine.mapping.load(thread, (source + offset) * kPageSize);
+    }
+    for (uint64_t index = 0; test.has_ghost_cells && index * 11 / 4 < kLevelPageCount; ++index) {
+      co_await machine.mapping.store(thread, (source + index * 11 / 4) * kPageSize, step_index);
+    }
     for (uint64_t index = 0; index < kLevelPageCount; ++index) {
       // Each row has 8 fields of 32 pages, which are accessed together.
       const uint64_t offset = index / 256 * 256 + index * 3 % 8 * 32 + index % 256 / 8;
@@ -69,6 +77,12 @@ class MovedTaskRestore : public ScriptedCluster {
 };
 
 TEST_F(MovedTaskRestore, PagesFollowTheTaskInBulk) {
+  restore_without({kNode4});
+  EXPECT_LT(count_round_trips(1), 2 * count_round_trips(0));
+}
+
+TEST_F(MovedTaskRestore, ReadCopiesBecomeOwnedInBulkAtTheFirstScatteredWrites) {
+  has_ghost_cells = true;
   restore_without({kNode4});
   EXPECT_LT(count_round_trips(1), 2 * count_round_trips(0));
 }

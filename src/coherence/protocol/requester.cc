@@ -327,7 +327,7 @@ void Requester::install_ownership(const wire::WithPayload<wire::OwnershipGrantT>
   if (grant.message.is_unused) {
     pages_.unused_arrivals.insert(run);
   }
-  if (request.takes_only_unused) {
+  if (request.takes_only_unused && request.frame_count > 0) {  // Pages that were copies have been read here.
     pages_.unused_pages.insert(run);
     pages_.expected_pages.insert(run);
   }

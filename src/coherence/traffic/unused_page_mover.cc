@@ -1,6 +1,7 @@
 #include "coherence/traffic/unused_page_mover.h"
 
 #include "base/probe.h"
+#include "coherence/prediction/claim_predictor.h"
 
 namespace floe {
 namespace {
@@ -13,6 +14,10 @@ constexpr uint64_t kChunksPerUsedChunk = 4;
 constexpr uint64_t kMinChunksAhead = 2;
 /// 16 MiB, which fill a link of 3 GB/s with a round trip of 3 ms.
 constexpr size_t kMaxOpenUnusedRequestCount = 32;
+/// Added to the index of a written chunk in `used_chunks_`. An earlier pass that read it may have left read copies.
+constexpr uint64_t kWrittenChunkOffset = kSpacePageCount;
+
+bool is_owned_or_awaited(PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned() || !entry.is_idle(); }
 
 }  // namespace
 
@@ -20,22 +25,23 @@ void UnusedPageMover::record_use(ClientId client, PageRun run, Access access) {
   const uint64_t page_count = pages_.unused_arrivals.clear(run);
   used_page_count_ += page_count;
   const uint64_t chunk = get_chunk(run.first);
+  const uint64_t key = chunk + (access == Access::kWrite ? kWrittenChunkOffset : 0);
   // The requests pass the write gate, which must not record a reader as a writer.
   if (page_count == 0 || used_page_count_ < pages_.mapping.get_slice_page_count() / kSliceDivisor ||
-      used_chunks_.contains(chunk) || !requester_.may_claim_pages() ||
+      used_chunks_.contains(key) || !requester_.may_claim_pages() ||
       (access == Access::kRead && !working_sets_.is_writing_task(client))) {
     return;
   }
-  used_chunks_.insert({chunk, 1});
+  used_chunks_.insert({key, 1});
   clients_.insert(client);
   const uint64_t lower_distance = std::min(chunk, kUsedChunkDistance);
   const uint64_t ahead_count =
-      kMinChunksAhead + kChunksPerUsedChunk * used_chunks_.count({chunk - lower_distance, lower_distance});
-  const uint64_t behind_count = kChunksPerUsedChunk * used_chunks_.count({chunk + 1, kUsedChunkDistance});
+      kMinChunksAhead + kChunksPerUsedChunk * used_chunks_.count({key - lower_distance, lower_distance});
+  const uint64_t behind_count = kChunksPerUsedChunk * used_chunks_.count({key + 1, kUsedChunkDistance});
   const PageRun region = access_.get_region(run.first);
-  // The earlier request for this chunk was refused, or its pages were taken again. So, probably, were the next ones.
-  if (const PageState state = pages_.table.get_state(std::min(get_chunk_end(run.first), region.end()) - 1);
-      requested_chunks_.contains(chunk) && !state.is_owned() && state.is_idle()) {
+  // The earlier request for this chunk missed pages, or they were taken again. So it probably is with the next ones.
+  if (const PageRun chunk_pages = get_chunk_at_distance(run.first, 0, region);
+      requested_chunks_.contains(chunk) && pages_.table.take_while(chunk_pages, is_owned_or_awaited) != chunk_pages) {
     requested_chunks_.clear({chunk - std::min(chunk, behind_count), std::min(chunk, behind_count) + 1 + ahead_count});
   }
   for (uint64_t distance = 0; distance <= std::max(ahead_count, behind_count); ++distance) {
@@ -77,9 +83,6 @@ bool UnusedPageMover::may_request(const QueuedRun& queued) {
 }
 
 void UnusedPageMover::send_requests() {
-  const auto is_owned_or_awaited = [](PageIndex /*page*/, const PageEntry& entry) {
-    return entry.is_owned() || !entry.is_idle();
-  };
   while (!queued_runs_.empty() && may_request(queued_runs_.front())) {
     auto& [client, run] = queued_runs_.front();
     PageRun done_run = pages_.table.take_while(run, is_owned_or_awaited);
