@@ -68,3 +68,21 @@ A home handles one slice from each sender, however many senders there are.
 Its node had not restarted: see [H450](bugs/H450-connect-to-dead-process.md). The first guess was a race with the join that follows the
 power-on. 42 runs of 6 power-ons with 12 readers each, and 264 seeds of `ReaderAfterPowerOn`, could not find it, since they had no strace.
 Reading every wait of a connect, an open and a fault found no lost wake-up. Keeping the processes of a failed run answered it in minutes.
+
+## One node with 64 tasks
+`bench/large_node.py --job --clients 64`, one run each, on 16 cores at load averages of 50 to 110. Every 64th page is not zero.
+
+| State; `memory` | Operation | Seconds | Longest delay, ms |
+|---|---|---|---|
+| 64 GiB; 80 GiB | First touch | 63 | |
+| | Freeze | 29 | 22 |
+| | Power-on; two steps | 6.3; 46 | |
+| | The node's death, with a timeout of 10 s; two steps on the other four | 17; 23 | |
+| 52 GiB; 64 GiB | Checkpoint, with the writers waiting for frames | 70 | **579** |
+| | Detach | 52 | 89 |
+
+The machine had no room for a checkpoint of 64 GiB. With 8 GiB on 8 idle cores, first touch, freeze and reload each ran at 3.3 to 3.9 GB/s, so these times
+are mostly those of the load or of new memory; they were not separated.
+
+The long delay came from 64 faults in one turn, each of which maps and copies several MiB. Faults now yield every 2 ms, and the requests that a stop point
+has delayed after every eighth. With 5 GiB, two runs each, the longest delay was 361 and 365 ms, 166 and 171 with the first change, and 55 and 47 with both.

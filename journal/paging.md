@@ -55,10 +55,76 @@ One or two runs each, with 4 threads and 2 GiB.
     The likely cause is that the balloon driver reports free huge pages to the host.
   - `fsopen` needs CAP_SYS_ADMIN, or a user namespace.
 
+## A checkpoint of the three-dimensional model
+`bench/ocean_checkpoint.py`: 3.8 GB, with 4 tasks and the node on 4 cores of a Xeon that compilers shared only through its memory.
+Each cell is the model's loss in a first and a second checkpoint of about 8 s, over that duration.
+
+| Code | Step, s | First | Second |
+|---|---|---|---|
+| Before; two runs | 1.5 to 1.7 | 0.47, 0.53 | 0.39, 0.38 |
+| The two changes below, a faster model and a leaner flush | 0.9 | 0.34 | 0.28 |
+| Also cheaper encodings, and a model that faults in address order; two runs | 0.9 | 0.21, 0.25 | 0.21, 0.25, 0.24 (a third) |
+| The same with `--memory 4900`, which holds two thirds of the images | 0.9 | 0.76 | 0.72 |
+| The same, and images evict nothing from a node with few clean pages | 0.9 | 0.55 | 0.50 |
+
+The changes of the second and third rows were not timed alone. The target of 0.2 is **missed**.
+
+A profile by time showed where the 12.5 lost core seconds of the first row went:
+
+| Cause | Core seconds | Change |
+|---|---|---|
+| Tasks waited for faults on the discarded level. They write 120 short streams a row, and the event loop cleared each run with pwrite. | 5 idle, 1.8 of the loop | A fault maps up to 5 chunks, which the compute pool has cleared through a mapping. |
+| Compression | 3.9 | [Cheaper encodings while tasks run](data-path.md) |
+| Copy-on-write. The ghost exchange writes the captured level, so all of it is copied at once. | 0.9, of which 0.7 for new memory | Images and the cut cache share discardable arenas that are kept. |
+| The kernel's faults after unprotecting, and the discard's unmapping | 0.9 | None |
+
+New memory was cheap here. On machines whose host takes free pages back it cost 3 to 7 s a GB, which now only a first checkpoint pays.
+Images are bounded by `memory`: beyond it writers wait for the flush. That shortage no longer starts the writeback of half of the memory.
+Compressing images at once would nearly halve them, and is not built.
+
+Floors on this machine, in processor seconds a GB with 4 threads (`pread` is the copy of an image):
+
+| Operation | Cost | Operation | Cost |
+|---|---|---|---|
+| Rewriting | 0.20 | `pread` into new; into kept memory | 0.50; 0.36 |
+| The same after unprotecting | 0.49 | Streaming stores from a mapping, with its setup | 0.32 |
+| Protecting, or unprotecting | 0.04 | Zeros by pwrite, which spins on the inode | 0.71 |
+| MADV_POPULATE_WRITE in the client, in place of the faults | 0.23 | Zeros through a temporary mapping | 0.25 |
+| Dropping the entries; installing them | 0.18; 0.07 | A new frame; new anonymous memory | 0.62; 0.54 |
+
+So no way around the kernel's fault for each page saves more than 0.06 of its 0.29.
+
+## Scattered first touch
+The event loop and the page table's thread were busy throughout, for 1.3 s, and the stores took 0.1 s. Filling at 4 written pages in place of 12,
+after 1,024 rapid returns, took random order from 0.31 and 0.35 of anonymous memory to 0.53 and 0.46, and the stride from 0.43 and 0.35 to 0.46 and 0.47.
+The price is that a sparse initialization fills its chunks from a density of 0.8%, until they are reclaimed.
+
+## 2 MiB frames by MADV_COLLAPSE
+Measured with a prototype, and not built. It works on a memfd whatever `shmem_enabled` says, but:
+
+- It refuses a chunk with holes while a client's userfaultfd covers it (EBUSY). Allocating small frames first and collapsing them costs 1.12 s a GB, against 0.62.
+- A client never gets a 2 MiB entry: UFFDIO_CONTINUE installs small ones, and a collapse in the registered mapping fails (EINVAL). Rewriting stayed at 0.19 s a GB, and re-dirtying at 0.45.
+- Protection fell from 0.039 to 0.013 s a GB, and unmapping from 0.18 to 0.02. That saves 0.03 s a GB in a checkpoint, or 0.19 with a discard.
+- The node could no longer take pages from a hung client, as above.
+
 ## What remains
-- One client's entries are installed by one thread while the event loop waits. With the loop's own work that bounds a node at about
-  3.5 GB/s. A background UFFDIO_ZEROPAGE in the client's mapping would remove both that and the node's second mapping.
-- In a copy-on-write pass the compute pool spent 1 to 2.4 s of 1.5 to 3.3 s clearing new huge buffers. Buffers are neither kept nor
-  faulted in before the capture, which would take a step of the leader, or twice the memory between checkpoints.
-- Unprotecting leaves a kernel fault for each page, which is most of re-dirtying. Only the client can drop the entries first.
+`bench/paging.py`, three runs alternating with the code before those changes:
+
+| | Before | After | Target |
+|---|---|---|---|
+| Sequential first touch, over anonymous memory | 0.74 to 0.86 | 0.72 to 0.79 | 0.6 |
+| In random order | 0.33 to 0.37 | 0.49 to 0.53 | **0.6: missed** |
+| With a stride | 0.37 to 0.41 | 0.44 to 0.53 | **0.6: missed** |
+| The continuous writer's loss in a first checkpoint; six runs | 0.25 to 0.35 | 0.27 to 0.41 | **0.2: missed** |
+| In a later one, of 1.1 to 1.25 s | 0.30 to 0.38 | 0.38 to 0.42 | **0.2: missed** |
+| With 128 MiB, in checkpoints of 0.15 s; two runs of two | 0.35 to 0.43 | 0.33 to 0.46 | **0.1: missed** |
+
+Kept memory gained that writer nothing here, and its later checkpoint cost 0.45 s against 0.38 to 0.45, for an unknown reason.
+
+- The continuous writer's first pass is bound by the processors. In it, all 8 cores spent 2.85 s: 0.95 on images, 0.6 on the kernel's faults, 0.6 on the flush,
+  0.37 on the stores and 0.3 in the node's bookkeeping. Its pages compress so well that the disks are no limit, and re-dirtying
+  alone, at 6.7 GB/s, would cost 0.2 of so short a checkpoint. Copying everything during the stop, with no protection,
+  would avoid the faults, but nothing else stops a plain client's threads.
+- In a scattered first touch, the loop's 0.4 s and the installs' 0.2 s are serial. Installs in the background were designed and not built: a client has one
+  worker, so its next fault would wait for them, and each hole punch and each other client's timeout would have to wait too.
 - One pass with a short stride still takes an allocation and an ioctl for each page.

@@ -51,3 +51,35 @@ with a margin of a quarter. In the simulator that is within 1 to 2 times the rea
 
 Probable causes, not measured: the dirty pages include those that the model discards at its next boundary, and the sample is a checkpoint,
 beside which the model ran. The next step is to leave those pages out of the forecast.
+
+## The pages of a moved task
+
+On 16 machines with a round trip of 3 ms, the first step after a power-on without one machine took over 200 s. Its 4 tasks fetched 1.3 GB each
+from the adopting homes, by faults, at 10 to 27 MB/s a node.
+
+| Option | Outcome |
+|---|---|
+| The cut records each task's working set | Not built. It needs a new field, which compactions must keep, and helps neither older cuts nor plain clients. |
+| The restore gives the pages to the task's next host | Not built. The job's home chooses that host later. |
+| Longer prefetches for every reader | Rejected: they would take the pages of running neighbours. |
+| Requests that an owner grants only for pages that it has not used | Chosen. It also covers tasks that shift, and a group's rollback, which gives all its pages to their homes. |
+
+`sim/moved_task_restore_test.cc` counts the round trips of the first two steps, with 96 MiB a task:
+
+| | Survivor | Moved task | The upper of two moved tasks |
+|---|---|---|---|
+| Faults only | 495 | 4,547 | 5,456 |
+| Each chunk is requested once | 484 | 788 | 2,783 |
+| A fault on another node's requested pages lets a node take them back | 460 | 689 | 885 |
+
+In the second row the lower task's requests passed the end of its block, and the upper task could not request those chunks again.
+Unconditional requests would have moved them back and forth.
+
+In the run with 2 TB, tasks that read a level before their first write got read copies, which the requests skipped, and then upgraded 400 a second.
+The requests now cover copies, and a chunk's first write repeats them. With that order of accesses the moved task takes 471 round trips, and the survivor 464.
+
+On one machine with 8 cores, two runs each, with other changes of the read path in between: after a group's rollback of 2.4 GB on 8 nodes, three
+steps took 1.50 and 1.57 s, against 2.45 and 2.43. After a death in `bench/recovery.py`, full speed followed the restore by 1.30 and 1.18 s, against 1.38 and 1.31.
+
+Keeping clean frames across a restore is still not built. Old clients map the memfd until its truncation, so the frames would be copied, which
+saves only their decoding, and the three-dimensional model has 3% of constant pages.
