@@ -236,7 +236,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L550](L550-early-flush-slows-step.md) | A freeze slowed the step that it waited for, and then interrupted the job | fixed |
 | [L552](L552-home-of-laptop-job.md) | The death of an idle mains node failed the freeze, if it was the home of a job on laptops | partly fixed |
 | [L554](L554-two-nodes-with-one-link.md) | Two nodes that each reached only one other node stalled a drop and an alarm's freeze | fixed |
-| [L571](L571-unflushed-rank-files.md) | An MPI job's HDF5 file lacked records after a restart, with no warning | fixed |
+| [L571](L571-unflushed-rank-files.md) | An MPI job's HDF5 file lacked records after a restart, with no warning | partly fixed |
 | [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
 | [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
 | [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |

@@ -1,5 +1,6 @@
 """C++, Fortran and Python programs, whose history files stay open, survive a restore, a detach and a power cut."""
 
+import lzma
 import sys
 from pathlib import Path
 
@@ -131,3 +132,27 @@ def test_rank_cannot_change_its_save_after_the_call(cluster, access):
     cluster.run("checkpoint")
     cluster.run("restore", "--yes")
     cluster.run("wait", "model")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L571: libfloe cannot flush a compressor")
+def test_open_compressed_file_has_each_record_once(cluster, tmp_path):
+    script = """if True:
+        import lzma, os, time, floe
+        path = floe.get_restart_directory() / "step"
+        step = int(path.read_text()) if path.exists() else 0
+        with lzma.open("history.xz", "at") as history:
+            while not os.path.exists("stop"):
+                if floe.should_save(step):
+                    path.write_text(str(step))
+                    floe.complete_save()
+                print(step, file=history)
+                step += 1
+                time.sleep(0.005)"""
+    start_python_job(cluster, 1, "-c", script)
+    wait_for_steps(cluster, 1)
+    cluster.run("pause", "model")
+    cluster.run("resume", "model")
+    wait_for_steps(cluster, 1)
+    (tmp_path / "stop").touch()
+    cluster.run("wait", "model")
+    assert lzma.decompress((tmp_path / "history.xz").read_bytes()).startswith(b"0\n")
