@@ -437,7 +437,7 @@ Future<wire::ReportRanksReplyT> LocalTask::handle_rank_report(const wire::Report
     }
   }
   if (report.continues_ranks && !withheld_output_) {
-    withheld_output_.emplace();
+    withheld_output_ = WithheldOutput();
     process_->set_file_version(file_version_ + 2);
     if (index_ == 0) {
       reports_.push_event(index_, wire::TaskEventKind::kRanksContinued, {}, file_version_ + 1);
