@@ -133,7 +133,7 @@ TEST_F(WriteAhead, SparseWritesToDiscardedPagesDirtyNoOthers) {
   EXPECT_EQ(get_probe_count("coherence.discarded_pages_restored"), 0);
 }
 
-TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPages) {
+TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPagesAndNoEviction) {
   options.node.memory_limit = kPageCount * kPageSize * 5 / 4;
   options.world.disk.bytes_per_second = 10'000'000;
   start_cluster(kPageCount);
@@ -145,6 +145,7 @@ TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPages) {
   expect_completed(std::move(cut));
   run_for(2s);
   EXPECT_EQ(get_space(kNode1).get_writeback().get_written_count(), kPageCount);
+  EXPECT_EQ(get_probe_count("coherence.eviction"), 0);
 }
 
 TEST_F(WriteAhead, OnePassWithAShortStrideFillsNoChunk) {

@@ -126,6 +126,13 @@ void FrameCache::schedule_eviction(Duration delay) {
 
 void FrameCache::evict() {
   on_shortage_();
+  // Images free their frames as they are stored. A few clean pages beside them are probably in use, and would reload
+  // through the busy disks.
+  const uint64_t limit = pages_.frames.get_limit();
+  if (resident_count_ * 16 <= limit * kLowWatermark &&
+      resident_count_ <= pages_.dirty.get_used() + pages_.discarded_pages.size() + limit / 4) {
+    return;
+  }
   evict_blocks(blocks_.size());
 }
 
