@@ -101,5 +101,51 @@ TEST_F(Backups, StartsNoReadWhileAnAlarmWaitsForAStep) {
   expect_backup_pages(3, 1);
 }
 
+/// Continues with a new, empty cluster, which has no oracles.
+class BackupRestores : public Backups {
+ protected:
+  void SetUp() override {
+    start_with_cut(40);
+    wait_for(start_backup(kNode1));
+    const SimulatedFileServer server = get_server();
+    cluster_operator.reset();
+    cluster.reset();
+    target.emplace(options).get_file_server() = server;
+    target->start_all();
+    ASSERT_TRUE(target->wait_until_running());
+  }
+  Future<wire::RestoreReplyT> start_restore() {
+    return target->call<wire::RestoreReplyT>(kNode0, wire::RestoreBackupRequestT{.directory = "/backup"});
+  }
+  Scheduler& get_scheduler() { return target->get_world().scheduler; }
+
+  std::optional<SimulatedCluster> target;
+};
+
+TEST_F(BackupRestores, CheckpointsSweepNoLoadedStripe) {
+  target->get_file_server().hung_nodes = {4};  // Its file is loaded 5 s after the others.
+  Future<wire::RestoreReplyT> restore = start_restore();
+  for (int count = 0; count < 4; ++count) {
+    get_scheduler().run_for(1s);
+    EXPECT_EQ(target->run(target->call<wire::CutReplyT>(kNode1, wire::CutRequestT{}))->outcome,
+              wire::CutOutcome::kCompleted);
+  }
+  EXPECT_TRUE(target->run(std::move(restore), 4s));
+}
+
+TEST_F(BackupRestores, RegionThatIsCreatedJustBeforeTheCommitSurvives) {
+  target->get_file_server().max_latency = 0s;
+  const uint64_t load_count = get_probe_counts().at("backup.loaded");
+  const wire::RestoreBackupRequestT request{.directory = "/backup"};
+  Future<wire::RestoreReplyT> restore = target->call<wire::RestoreReplyT>(kNode4, request);
+  ASSERT_TRUE(get_scheduler().run_until([&] { return get_probe_counts().at("backup.loaded") > load_count; }, 1min));
+  target->pause(kNode4);  // The leader waits for its confirmation of the request.
+  target->call<wire::RegionT>(kNode0, wire::OpenRegionRequestT{.name = "new", .size = 1}).detach();
+  ASSERT_TRUE(get_scheduler().run_until([&] { return !target->get_replica(kNode0).get_record().regions.empty(); }, 1s));
+  target->resume(kNode4);
+  EXPECT_THAT(target->run(std::move(restore)).error().message, testing::HasSubstr("has region \"new\""));
+  EXPECT_EQ(target->wait_until_running()->regions.at(0)->name, "new");
+}
+
 }  // namespace
 }  // namespace floe::sim

@@ -9,6 +9,7 @@ import struct
 import pytest
 
 from harness import LocalCluster, run_floe, wait_until
+from harness.workload import start_workload_job
 
 IMAGE = hashlib.shake_128(b"image").digest(24 << 20)
 # At the slow rate, 4 disks need 12 s to read the image, and twice that to write it.
@@ -57,6 +58,13 @@ def assert_restores_image(make_cluster, directory):
     assert export_image(target, "image") == IMAGE
 
 
+def start_slow_backup(cluster, directory):
+    set_disk_rates(cluster, SLOW_RATE)
+    process = cluster.start("--json", "backup", directory)
+    wait_until(lambda: list(directory.glob("floe-data-*")), "the first data file exists")
+    return process
+
+
 @pytest.fixture(scope="module")
 def backup(tmp_path_factory):
     """Two backups of one cut of the region "image". Returns the directory of the first."""
@@ -76,10 +84,7 @@ def slow_backup(cluster, tmp_path):
     cluster.create(4, checkpoint_interval="off", node_timeout="5s")
     import_image(cluster, "image", IMAGE)
     cluster.run("checkpoint")
-    set_disk_rates(cluster, SLOW_RATE)
-    process = cluster.start("--json", "backup", tmp_path / "backup")
-    wait_until(lambda: list((tmp_path / "backup").glob("floe-data-*")), "the first data file exists")
-    return process
+    return start_slow_backup(cluster, tmp_path / "backup")
 
 
 @pytest.fixture
@@ -124,7 +129,9 @@ def test_groups_return_at_their_addresses_on_clusters_of_other_sizes(cluster, ma
     assert [(group["regions"], group["jobs"]) for group in verify_backup(directory)["groups"]] == [
         (["sparse"], ["greeting"]), (["numbers"], []),
     ]
+    (tmp_path / "notes").mkdir(0o755)
     cluster.run("backup", tmp_path / "notes", "--group=notes")
+    assert stat.S_IMODE((tmp_path / "notes").stat().st_mode) == 0o700
     assert [group["name"] for group in verify_backup(tmp_path / "notes")["groups"]] == ["notes"]
 
     for node_count in (1, 5):
@@ -228,6 +235,20 @@ def test_backup_survives_the_death_of_a_node(cluster, make_cluster, slow_backup,
     set_disk_rates(cluster, FAST_RATE, set(range(4)) - {node})
     report, _ = finish_command(slow_backup)
     assert report["bytes"] == sum(path.stat().st_size for path in list_data_files(tmp_path / "backup"))
+    assert_restores_image(make_cluster, tmp_path / "backup")
+
+
+def test_backup_starts_again_after_a_rollback(cluster, make_cluster, tmp_path):
+    cluster.create(4, checkpoint_interval="off", node_timeout="3s")
+    import_image(cluster, "image", IMAGE)
+    start_workload_job(cluster, "job", 4, "dirty", size="1MiB", steps=10**6, count=1, step_seconds=0.01)
+    cluster.wait_for_step("job", 1)
+    cluster.run("checkpoint")
+    process = start_slow_backup(cluster, tmp_path / "backup")
+    cluster.kill_nodes(3)
+    wait_until(lambda: cluster.get_status()["generation"] > 1, "the cluster rolls back")
+    set_disk_rates(cluster, FAST_RATE, range(3))
+    assert "starting the backup again" in finish_command(process)[1]
     assert_restores_image(make_cluster, tmp_path / "backup")
 
 

@@ -134,7 +134,7 @@ Result<Buffer> decode_block(const Buffer& block, PageRun pages) {
     return block;
   }
   if (block.empty()) {
-    const Buffer zeros = Buffer::allocate_aligned(pages.get_byte_count());
+    Buffer zeros = Buffer::allocate_aligned(pages.get_byte_count());
     std::memset(zeros.data(), 0, zeros.size());
     return zeros;
   }
@@ -231,7 +231,8 @@ Result<DataFile> decode_data_file(const std::string& path, const Buffer& bytes, 
 
 Error make_missing_file_error(const std::string& directory, const std::string& name) {
   return make_error(ErrorCode::kNotFound, "{} is missing: {}", join_path(directory, name),
-                    name == kCatalogName ? "the directory holds no complete backup" : "the backup is partial");
+                    name == kCatalogName ? "the directory holds no complete backup"
+                                         : "the backup is partial, or its catalog is that of another");
 }
 
 uint64_t get_newest_cut(const wire::BackupCatalogT& catalog) {

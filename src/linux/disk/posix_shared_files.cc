@@ -109,7 +109,14 @@ Future<T> PosixSharedFiles::run_on_thread(Function<Result<T>()> operation) {
 }
 
 Future<> PosixSharedFiles::create_directory(std::string path) {
-  return run_on_thread<Ok>([path] { return create_synced_directory(path); });
+  return run_on_thread<Ok>([path] {
+    // The files are private in any case, so the directory may be another account's.
+    if (std::error_code ignored;
+        std::filesystem::is_directory(path, ignored) && std::filesystem::is_empty(path, ignored)) {
+      std::filesystem::permissions(path, std::filesystem::perms::owner_all, ignored);
+    }
+    return create_synced_directory(path);
+  });
 }
 
 Future<std::vector<std::string>> PosixSharedFiles::list_names(std::string directory) {
