@@ -101,6 +101,19 @@ TEST_F(Backups, StartsNoReadWhileAnAlarmWaitsForAStep) {
   expect_backup_pages(3, 1);
 }
 
+// With all reads open at once, each timed out in the disks' queues and was repeated. A fragment still takes over 2 s,
+// so the store also reads the parity.
+TEST_F(Backups, DoesNotCongestDisksThatHaveBecomeFarSlowerThanTheirStripes) {
+  constexpr uint64_t kPageCount = 1400;
+  constexpr uint64_t kDiskRate = 400'000;
+  options.world.disk.bytes_per_second = options.world.network.bytes_per_second = 1'000'000'000;
+  start_with_cut(kPageCount);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    cluster->get_machine(node).disk.get_options().bytes_per_second = kDiskRate;
+  }
+  EXPECT_TRUE(cluster->run(start_backup(kNode1), from_seconds(4.0 * kPageCount * kPageSize / kDiskRate)));
+}
+
 /// Continues with a new, empty cluster, which has no oracles.
 class BackupRestores : public Backups {
  protected:

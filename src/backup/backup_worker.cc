@@ -10,8 +10,12 @@ namespace floe::backup {
 namespace {
 
 constexpr Duration kFreezePollInterval = 100ms;
-/// The reads of one file. A freeze may wait behind those that have started.
+/// The reads of one file, and of all files of a node. A freeze may wait behind those that have started.
 constexpr size_t kMaxOpenReadCount = 2;
+constexpr size_t kMaxReadLimit = 8;
+/// The store repeats a read that waits for several seconds, so longer queues at the disks only add load. A node opens
+/// more reads while they take under half of this time, and fewer while they take longer than it.
+constexpr Duration kMaxReadLatency = 1500ms;
 
 /// Returns one run for each stripe of `extents`, from its first to its last listed page. One read, dead pages
 /// included, costs a disk less than a seek for each extent.
@@ -122,15 +126,37 @@ Future<> BackupWorker::yield_to_freeze() {
   co_return Ok{};
 }
 
+Future<Buffer> BackupWorker::read_span(StoredRun span) {
+  AsyncMutex::Lock lock = co_await read_mutex_.lock();
+  while (open_read_count_ >= read_limit_) {
+    co_await read_finished_.wait();
+  }
+  co_await yield_to_freeze();
+  const TimePoint start_time = clock_.now();
+  if (open_read_count_++ == 0 && start_time - last_read_time_ > kMaxReadLatency) {
+    read_limit_ = 1;
+  }
+  lock.reset();
+  Result<Buffer> pages =
+      co_await store_.read_pages_from_disks(span.first, static_cast<uint32_t>(span.page_count)).as_result();
+  --open_read_count_;
+  last_read_time_ = clock_.now();
+  if (last_read_time_ - start_time > kMaxReadLatency) {
+    read_limit_ = std::max<size_t>(read_limit_ / 2, 1);
+  } else if (last_read_time_ - start_time < kMaxReadLatency / 2) {
+    read_limit_ = std::min(read_limit_ + 1, kMaxReadLimit);
+  }
+  read_finished_.notify_all();
+  co_return std::move(pages);
+}
+
 Future<wire::BackupFileT> BackupWorker::write_file(wire::WriteBackupFileRequestT request) {
   const std::vector<StoredRun> spans = co_await list_spans(request.extents);
   const auto gatherer = std::make_shared<PageGatherer>(std::move(request.extents));
   std::deque<Future<Buffer>> reads;
   for (size_t index = 0; index < spans.size(); ++index, reads.pop_front()) {
     while (reads.size() < kMaxOpenReadCount && index + reads.size() < spans.size()) {
-      co_await yield_to_freeze();
-      const StoredRun& span = spans[index + reads.size()];
-      reads.push_back(store_.read_pages_from_disks(span.first, static_cast<uint32_t>(span.page_count)));
+      reads.push_back(read_span(spans[index + reads.size()]));
     }
     Buffer source = co_await std::move(reads.front());
     const size_t size = source.size();

@@ -75,7 +75,7 @@ bool FileScheduler::start_next_copy(const std::shared_ptr<Worker>& worker) {
   if (!completion_.is_pending() || worker->open_count >= slot_count_ || clock_.now() < worker->retry_time) {
     return false;
   }
-  const std::optional<size_t> index = take_next_file(worker->node);
+  const std::optional<size_t> index = take_next_file(*worker);
   if (!index) {
     return false;
   }
@@ -93,12 +93,11 @@ bool FileScheduler::start_next_copy(const std::shared_ptr<Worker>& worker) {
   return true;
 }
 
-// A file returns to a node that has a copy of it running only if all have, since that copy may have been lost.
-std::optional<size_t> FileScheduler::take_next_file(NodeId node) {
+// If all copies are slow, no node is idle, and so none adds load.
+std::optional<size_t> FileScheduler::take_next_file(const Worker& worker) {
   const auto overdue = std::ranges::find_if(overdue_files_, [&](size_t index) {
     const auto file = open_files_.find(index);
-    return file != open_files_.end() &&
-           (!contains_node(file->second.nodes, node) || file->second.nodes.size() >= workers_.size());
+    return file != open_files_.end() && (file->second.nodes.empty() || worker.open_count == 0);
   });
   if (overdue != overdue_files_.end()) {
     count_probe<"backup.copy_repeated">();

@@ -18,7 +18,7 @@ std::vector<NodeId> list_workers(const ClusterRecord& record);
 /// Has the workers copy numbered files, a few at a time on each, so that a faster node copies more.
 ///
 /// It detects no failure of a node. Once every file has been started, one that takes unusually long is started on
-/// another node too, and the first result counts. That covers a node that is dead, cut off or slow, and a hung mount.
+/// an idle node too, and the first result counts. That covers a node that is dead, cut off or slow, and a hung mount.
 class FileScheduler : public AsyncScope {
  public:
   /// Starts to copy a file on a node. The callback stores the result, and is called for exactly one copy of each file.
@@ -45,7 +45,7 @@ class FileScheduler : public AsyncScope {
   Future<> poll_workers();
   /// Returns whether it has started a copy.
   bool start_next_copy(const std::shared_ptr<Worker>& worker);
-  std::optional<size_t> take_next_file(NodeId node);
+  std::optional<size_t> take_next_file(const Worker& worker);
   void handle_result(size_t file_index, Worker& worker, Duration duration, Result<Callback> result);
 
   Clock& clock_;
