@@ -1,6 +1,7 @@
 // Backups in orderings that few seeds reach.
 #include <gmock/gmock.h>
 
+#include "leader/restore/backup_load.h"
 #include "sim/backup_driver.h"
 #include "sim/scripted_cluster.h"
 
@@ -73,6 +74,26 @@ TEST_F(Backups, NamesANodeThatLacksTheDirectoryAndLeavesNoFile) {
   run_for(1s);
   EXPECT_TRUE(get_server().files.empty());
   EXPECT_TRUE(cluster->get_record().exports.empty());
+}
+
+TEST_F(Backups, FailsIfAFinishedFileVanishes) {
+  start_with_cut(3);
+  get_server().hung_nodes = {2};
+  Future<wire::BackupReplyT> backup = start_backup(kNode1);
+  run_for(1s);
+  const std::string path = get_server().files.extract(get_server().files.begin()).key();
+  EXPECT_THAT(cluster->run(std::move(backup)).error().message, testing::HasSubstr(path));
+}
+
+// The restore would take the group's previous base cut instead of the loaded one.
+TEST(LoadedCut, IsRefusedWhileAGroupRollsBack) {
+  ClusterRecord record;
+  record.generation = 1;
+  record.mode = wire::Mode::kRunning;
+  record.is_rolling_back = true;
+  LoadedCut cut{.parts = std::vector<wire::StoredCutT>(1), .generation = 1};
+  cut.parts.front().root = std::make_unique<wire::BlobT>();
+  EXPECT_TRUE(add_loaded_cut(record, cut).has_error(ErrorCode::kConflict));
 }
 
 TEST_F(Backups, RepetitionOfACompletedRequestSucceeds) {

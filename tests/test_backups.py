@@ -81,7 +81,7 @@ def backup(tmp_path_factory):
 @pytest.fixture
 def slow_backup(cluster, tmp_path):
     """The process of a backup into `tmp_path`/backup that has written its first file."""
-    cluster.create(4, checkpoint_interval="off", node_timeout="5s")
+    cluster.create(4, checkpoint_interval="off", node_timeout="5s", disk_rate="10MB/s")
     import_image(cluster, "image", IMAGE)
     cluster.run("checkpoint")
     return start_slow_backup(cluster, tmp_path / "backup")
@@ -239,7 +239,7 @@ def test_backup_survives_the_death_of_a_node(cluster, make_cluster, slow_backup,
 
 
 def test_backup_starts_again_after_a_rollback(cluster, make_cluster, tmp_path):
-    cluster.create(4, checkpoint_interval="off", node_timeout="3s")
+    cluster.create(4, checkpoint_interval="off", node_timeout="3s", disk_rate="10MB/s")
     import_image(cluster, "image", IMAGE)
     start_workload_job(cluster, "job", 4, "dirty", size="1MiB", steps=10**6, count=1, step_seconds=0.01)
     cluster.wait_for_step("job", 1)

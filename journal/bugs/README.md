@@ -242,6 +242,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
 | [L542](L542-start-erases-records.md) | A new process erased earlier records, and nothing kept or named them | partly fixed |
 | [L543](L543-renamed-directory-aborts-node.md) | A node aborted when a task renamed the directory of an append-only file | fixed |
+| [L582](L582-backup-removes-later-output.md) | The restore of a backup removed the source's later output | fixed |
 | [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |
 | [W382](W382-snapshot-part.md) | A part of a snapshot had other elements | fixed |
 | [W383](W383-run-task-ok-before-done.md) | `floe_run_task` returned `FLOE_OK` for a task that was not done | fixed |
@@ -254,6 +255,9 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
 | [W551](W551-mpi-move-after-failed-save.md) | An MPI job on one node moved without a save, and repeated its records | fixed |
 | [W572](W572-signal-save-of-different-steps.md) | Ranks resumed from different steps after a save on a signal | fixed |
+| [W580](W580-backup-restored-during-rollback.md) | The restore of a backup reported success for an empty cluster | fixed |
+| [W581](W581-backup-restored-twice.md) | A second restore of one backup repeated records, and named no file | fixed |
+| [W583](W583-backup-lacks-a-file.md) | A backup completed although one of its files had been deleted | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |

@@ -89,10 +89,14 @@ Future<std::optional<wire::BackupCatalogT>> BackupDirectory::claim() {
 
 Future<> BackupDirectory::commit(wire::BackupCatalogT catalog) {
   std::vector<std::string> names = co_await files_.list_names(path_);
+  const absl::flat_hash_set<std::string> present_names(names.begin(), names.end());
   absl::flat_hash_set<std::string> listed_names;
   for (const auto& part : catalog.parts) {
     for (const auto& file : part->files) {
       listed_names.insert(file->name);
+      if (!present_names.contains(file->name)) {  // The listing of a file server may be outdated.
+        co_await files_.check_file_exists(join_path(path_, file->name));
+      }
     }
   }
   std::erase_if(names, [&](const std::string& name) { return listed_names.contains(name); });

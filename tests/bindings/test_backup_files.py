@@ -62,3 +62,32 @@ def test_directory_is_named_if_the_undo_logs_have_expired(cluster, make_cluster,
     target.run("resume", "job")
     report, records = finish_job(target, jobs)
     assert len(records) > len(set(records)) and report["untruncated_files"] == [f"{tmp_path}/"]
+
+
+def test_second_restore_of_a_backup_names_the_directory(cluster, make_cluster, jobs, tmp_path):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    cluster.run("checkpoint")  # It retains the undo logs that reach back to the freeze.
+    advance_job(cluster)
+    cluster.run("freeze")
+    cluster.run("backup", tmp_path / "backup")
+    for expected_paths in ([], [f"{tmp_path}/"]):
+        cluster = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
+        cluster.run("resume", "job")
+        advance_job(cluster)
+        assert cluster.get_job("job")["untruncated_files"] == expected_paths
+
+
+@pytest.mark.parametrize("options, pattern", [([], "log.floe-*"), (["--append-file=log"], "log.floe-removed/*")])
+def test_restore_keeps_a_copy_of_the_later_records(cluster, make_cluster, jobs, tmp_path, options, pattern):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", *options, step=APPEND_RECORD)
+    cluster.run("checkpoint")
+    cluster.run("backup", tmp_path / "backup")
+    advance_job(cluster)
+    target = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
+    records = (tmp_path / "log").read_text()
+    target.run("resume", "job")
+    advance_job(target)
+    (copy,) = tmp_path.glob(pattern)
+    assert copy.read_text() == records

@@ -24,8 +24,11 @@ constexpr Duration kListingTimeout = 3s;
 constexpr Duration kProgramCheckTimeout = 10s;
 /// How long a restore waits for the files of a job that is done.
 constexpr Duration kFinalRollbackTimeout = 30s;
-/// A rollback logs its changes under this version among the logs of a backup's source, whose versions are unknown.
-constexpr FileVersion kSourceRollbackVersion = UINT64_MAX - 1;
+
+/// The version of a rollback among the logs of a backup's source. It follows all of theirs, and identifies the restore.
+FileVersion make_source_rollback_version(const wire::JobRecordT& record) {
+  return (UINT64_MAX << 32 | get_undo_log_id(record)) & ~FileVersion{1};
+}
 
 std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& record) {
   const UndoLogLocation location =
@@ -200,7 +203,7 @@ Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
   if (record_.source_undo_log_id != 0) {
     request.directories->job_id = record_.source_undo_log_id;
     request.target_version = record_.source_file_version;
-    request.own_version = kSourceRollbackVersion;
+    request.own_version = make_source_rollback_version(record_);
     request.must_log_changes = false;
     request.source_undo_directory = record_.source_undo_directory;
     request.source_write_version = record_.source_write_version;

@@ -32,12 +32,15 @@ Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction 
   request.paths = record_.request->append_files;
   for (const auto& file : record_.append_files) {
     if (action != FileAction::kMeasure) {
+      // The source of a job's backup may have cuts that hold the tail.
+      const bool must_save_tail =
+          record_.request->undo_log_id != 0 || cluster_.is_file_in_abandoned_cut(record_.id, file->path_hash);
       request.truncations.push_back(std::make_unique<wire::FileTruncationT>(
           wire::FileTruncationT{.size = file->must_truncate ? file->size : UINT64_MAX,
                                 .fingerprints = file->fingerprints,
                                 .versions = file->restored_versions,
                                 .absence_time = file->absence_time,
-                                .must_save_tail = cluster_.is_file_in_abandoned_cut(record_.id, file->path_hash),
+                                .must_save_tail = must_save_tail,
                                 .is_rebuild_only = action == FileAction::kRebuild}));
     }
   }

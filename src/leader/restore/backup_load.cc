@@ -72,6 +72,9 @@ Result<> add_loaded_cut(ClusterRecord& record, const LoadedCut& cut) {
   if (record.mode != wire::Mode::kRunning || record.is_alarmed) {
     return make_frozen_cluster_error();
   }
+  if (const std::vector<std::string> groups = list_rolling_back_groups(record); !groups.empty()) {
+    return make_overtaken_error(fmt::format("the rollback of {} began", describe_groups(groups)));
+  }
   FLOE_RETURN_IF_ERROR(check_cluster_empty(record, cut.removed_job_ids));
   for (const wire::StoredCutT& part : cut.parts) {
     FLOE_RETURN_IF_ERROR(check_group_fits(record, part.group));

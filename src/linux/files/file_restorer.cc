@@ -1,6 +1,7 @@
 #include "linux/files/file_restorer.h"
 
 #include <fcntl.h>
+#include <sys/sendfile.h>
 
 #include <algorithm>
 #include <array>
@@ -52,6 +53,21 @@ void create_parent_directories(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+Result<> copy_to_numbered_file(const std::string& path, const DirectoryEntry& entry) {
+  const auto copy_contents = [&entry](const FileDescriptor& copy) {
+    off_t offset = 0;
+    ssize_t count = 1;
+    while (count > 0) {
+      count = ::sendfile(copy.get(), entry.file.get(), &offset, size_t{1} << 30);
+    }
+    return count == 0;
+  };
+  if (!write_numbered_file(path, entry.status.st_mode, copy_contents)) {
+    return make_system_error("cannot keep a copy of {}", path);
+  }
+  return Ok{};
+}
 
 FileRestorer::FileRestorer(const std::string& path, const FileHistory& history, ReferencedFiles& referenced_files,
                            UndoLogWriter& log, bool must_log_changes)

@@ -79,4 +79,7 @@ class FileRestorer {
   bool is_being_replaced_ = false;
 };
 
+/// Copies the regular file of `entry`, which is at `path`, durably to PATH.floe-N.
+Result<> copy_to_numbered_file(const std::string& path, const DirectoryEntry& entry);
+
 }  // namespace floe

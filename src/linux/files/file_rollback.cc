@@ -1,5 +1,6 @@
 #include "linux/files/file_rollback.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -65,6 +66,39 @@ bool are_logs_complete(const std::vector<fs::path>& directories, FileVersion ver
     const auto logs = list_undo_logs(directory);
     return logs && !logs->empty() && logs->begin()->first <= version;
   });
+}
+
+/// Each restore of a backup leaves a marker among the logs of its source, since those lack the restored job's changes.
+constexpr std::string_view kRestoreMarkerPrefix = "restored-";
+
+/// Adds the marker of a source's `rollback`. Returns whether that has succeeded, and no other restore has left one.
+bool claim_undo_logs(const std::vector<fs::path>& directories, const FileRollback& rollback) {
+  const std::string own_name = fmt::format("{}{}", kRestoreMarkerPrefix, rollback.own_version);
+  bool is_sole_user = true;
+  for (const fs::path& directory : directories) {
+    if (rollback.source_write_version != 0) {
+      const FileDescriptor marker(::open((directory / own_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+      is_sole_user &= marker ? ::fsync(marker.get()) == 0 : errno == ENOENT;
+    }
+    std::error_code error;
+    for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      is_sole_user &= !name.starts_with(kRestoreMarkerPrefix) || name == own_name;
+    }
+  }
+  return is_sole_user;
+}
+
+/// The source of a backup may never repeat the steps whose output the rollback removes.
+Result<> copy_changed_files(const std::map<std::string, FileHistory>& histories) {
+  for (const auto& [path, history] : histories) {
+    const DirectoryEntry entry = open_directory_entry(path);
+    const auto size = static_cast<uint64_t>(entry.status.st_size);
+    if (entry.file && size > 0 && (size != history.get_origin().size || history.sum_digests().weighted_sum != 0)) {
+      FLOE_RETURN_IF_ERROR(copy_to_numbered_file(path, entry));
+    }
+  }
+  return Ok{};
 }
 
 /// Decides which paths are restored, and then restores them in an order that loses no file if it is cut short.
@@ -236,13 +270,18 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
   Result<ReferencedFiles> referenced_files =
       rollback.is_listing_only ? ReferencedFiles() : find_referenced_files(directories, *histories);
   FLOE_RETURN_IF_ERROR(referenced_files);
+  const bool are_changes_known =
+      rollback.omits_shared_files || (claim_undo_logs(directories, rollback) &&
+                                      (!is_of_source || are_logs_complete(directories, rollback.source_write_version)));
+  if (is_of_source && !rollback.is_listing_only) {
+    FLOE_RETURN_IF_ERROR(copy_changed_files(*histories));
+  }
   UndoLogWriter log(
       directories.front(), rollback.own_version,
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
   Result<std::vector<std::string>> paths = RollbackPlan(*histories, *referenced_files, log, rollback.must_log_changes)
                                                .restore_paths(rollback.is_listing_only);
-  if (paths && is_of_source && !rollback.omits_shared_files &&
-      !are_logs_complete(directories, rollback.source_write_version)) {
+  if (paths && !are_changes_known) {
     paths->push_back(rollback.location.working_directory + "/");
   }
   return paths;
