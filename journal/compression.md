@@ -59,6 +59,34 @@ The input is ETOPO5 after 1,000 steps. The machine's load average was 60 to 110,
 - At first a unit tried only the last trial's choice. On runs of 1 to 20 pages of different kinds the ratio fell from 3.34 to 2.86, since Zstandard stayed
   chosen for numbers. Every unit now tries packing too, which gives 3.6.
 
+## AVX-512, and the price of the slow encodings
+
+The earlier rates were for one time level of ETOPO5, which only packing compresses. On a model's whole memory a trial often chose Zstandard or the filter, for 3% of the size.
+The inputs here are the memory of `floe-ocean --reference` after 25 s on ETOPO20, and after 40 s on ETOPO60 with 30 levels. The machine is the Xeon of [the data path](data-path.md#passes-over-a-byte).
+
+| One encoding alone, three-dimensional ocean | Ratio | Encoding, GB/s | Decoding, GB/s |
+|---|---|---|---|
+| Packed | 3.26 | 2.5 to 2.9 | 3.7 to 5.0 |
+| The same bytes, with AVX-512 VBMI for the groups and the zero words | 3.26 | 3.1 | 8.8 |
+| And the format's samples transposed, so that the estimate is vectorized | 3.26 | 4.0 | 8.0 |
+| Filtered, fast; thorough | 3.45; 3.57 | 0.84; 0.53 | 1.7; 1.4 |
+
+No compiler derives the byte permutations, so those four loops exist twice, and a test compares their bytes. The fast effort now takes a slow encoding only for a sixth of the size.
+Units are written at their final offsets, in a buffer of 1.4 times the size of recent stripes, and are copied only if that is too small or over twice too large. By itself that gained
+0 to 20%, and not the expected third: the copy's stores now miss the cache in the packer.
+
+| `codec_benchmark`, fast effort, three alternated runs | Ratio before; after | Compression, GB/s | Decompression, GB/s |
+|---|---|---|---|
+| Two-dimensional ocean | 2.13; 2.13 | 1.03 to 1.15; 1.74 to 2.24 | 2.2 to 2.6; 3.5 to 4.3 |
+| Three-dimensional ocean | 3.37; 3.33 | 1.19 to 1.55; 2.33 to 2.44 | 2.9 to 4.2; 5.8 to 6.5 |
+| Synthetic floats | 3.23; 3.23 | 1.33 to 1.84; 1.67 to 1.99 | 1.3 to 1.7; 2.0 to 2.4 |
+
+**The target of 4 GB/s is missed on this machine**, where a plain copy of cold bytes runs at 4.4. Zstandard still has 19% of the profile, for trials and for the units that it wins, and the search for zero
+pages 8%. A group of floats fills only half a vector.
+
+The thorough effort runs at 0.3 to 0.8 GB/s for 2 to 5% of the size. That pays in a freeze that waits for disks, but a checkpoint took those cores from the model. So while writes are allowed, it needs 20 times
+the processor time to spare, and not twice.
+
 ## The format
 
 | Option | Verdict |

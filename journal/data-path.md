@@ -141,12 +141,61 @@ machines, where a relay still uses an idle node's processor to relieve the write
 | Checksums and parity | 4 | 2 |
 | The event loops | 17 | 18 |
 
+## Passes over a byte
+
+These figures are from a Xeon (Emerald Rapids) virtual machine, with 8 cores that nothing else used, while compilers ran on the other 24. One of its cores reads
+memory at only 7 GB/s, so **each pass over bytes that have left its cache costs 0.15 CPU seconds a GB, and a pass in the cache almost nothing**.
+
+| Loop alone, CPU s/GB | In the cache | From memory |
+|---|---|---|
+| CRC32C | 0.02 | 0.145 |
+| AES-GCM, encrypting; decrypting | 0.09 | 0.19; 0.24 |
+| `pread` of frames, by the place of its destination | 0.19 | 0.29 |
+
+| Change | Gain of it alone, in CPU s/GB of the profile |
+|---|---|
+| Parity and checksums together, one block of each fragment at a time | 0.31 to 0.19 in a loop. With columns of 16 KiB, 0.22. |
+| The bulk lane checksums each page as it decrypts it. The CRC is linear, so a holder or reader applies the block's seed afterwards. | 0.12 for a freeze and for a read, and one hand-off for each fragment |
+| Two attempts to compress a stripe that follows incompressible ones, in place of 11 | 0.13 |
+| A load decodes and concatenates straight into the cut cache, whose arena has a lease for as long as that buffer exists | 0.25 |
+| Fragments of 1 MiB | 0.1 to 0.2, in five pairs of runs, of which one showed a loss. On 150 MB/s disks `10gbe-ssd-even` went from 1.02 to 1.05 times its roofline, so they need disks of 260 to 520 MB/s. |
+
+`freeze_cpu.py`, 4 GiB on 12 nodes, three alternated runs each. All 12 nodes share the 8 cores.
+
+| CPU s/GB on all nodes | Freeze before | After | Read before | After |
+|---|---|---|---|---|
+| ext4 with O_DIRECT, one hot node | 2.25 to 2.38 | 1.94 to 2.03 | 2.80 to 2.95 | 2.66 to 2.77 |
+| tmpfs, one hot node | 2.71 to 2.90 | 2.48 to 2.68 | 3.23 to 3.55 | 2.92 to 3.01 |
+| The hot node's part of that | 1.20 to 1.27 | 0.99 to 1.09 | 2.28 to 2.50 | 1.97 to 2.05 |
+| tmpfs, every node writes | 3.04 to 3.09 | 2.63 to 2.71 | 3.07 to 3.19 | 2.86 to 3.39 |
+
+The totals fell by about half of the sum of the gains in the profiles, which were taken at a higher load of the host. The target of 2.0 for a freeze is just met on a real file system,
+and that of 2.4 for a read is missed. The hot freeze on tmpfs ran at 2.3 to 2.5 GB/s, since the holders took 60% of the cores. `--hot-cores 8` separates them on a larger machine.
+
+| What stands in the way, CPU s/GB | Freeze | Read |
+|---|---|---|
+| tmpfs, which is mostly the allocation and accounting of its pages; ext4 | 0.70; 0.05 | 0.39; 0.04 |
+| `send` and `recv`, of which 0.08 is this kernel's zeroing of socket buffers | 0.47 | 0.37 |
+| AES-GCM | 0.41 | 0.36 |
+| Copying from the frames; allocating, filling and mapping them in 4 KiB pages | 0.30 | 0.92 |
+| Parity and checksums | 0.22 | 0.15 |
+| The cut cache: its copy, and the kernel's zeroing | | 0.27 |
+| Event loops, page tables, `malloc` and wake-ups, with no function above 0.05 | 0.62 | 0.79 |
+
+| What failed, or was not built | Why |
+|---|---|
+| Parity with GFNI | 0.178 against ISA-L's 0.189. The loop waits for memory. |
+| Prefetching between steps of 4 KiB of AES-GCM | The cipher fell from 0.44 to 0.33, and the prefetches took 0.08. |
+| Encoding and encrypting straight from a temporary mapping of the frames | It takes 0.07 in place of 0.29. But the frames would have to stay unchanged until the stripe is durable. A store after a thaw, between the parity and the checksum of one block, would corrupt other pages of the stripe undetectably. |
+| 8 threads for reads in place of 2 | One node on ext4: 2.09 and 1.34 GB/s against 1.98 and 2.06. `dd` reads 2.2. |
+| `MSG_ZEROCOPY` | Loopback copies anyway, so it cannot be measured on one machine. |
+
+On 16 separate machines with 150 MB/s disks, a freeze wrote 141 to 152 MB/s on each and sent 130, so neither relays nor the processor limited it.
+
 ## Open
 
-- These changes have not been measured on an idle machine.
 - The store alone freezes 1,000 nodes with Zipf skew in 1.06 times the roofline (`store_benchmark 1000-zipf`). So the 1.5 of 1,000 processes on one machine
   has another cause, which was not profiled.
-- A freeze could encrypt straight from the frames, which no client writes then. That would save the copy and the writer's buffers.
 
 ## Review of the record layer
 

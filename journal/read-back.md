@@ -43,6 +43,16 @@ whose readers started 0.9 s late. A fixed 1/32 was chosen over a weight, since i
 A second read of the awaited pages was rejected by calculation: it would add a tenth to the bytes. With one reader of 1 GiB and no
 limiters, the new code took 3.24, 2.64, 2.78 and 2.47 s, and the old 2.61, 3.98, 3.47 and 2.98.
 
+## Compaction during a reload
+
+In the reload of 85 GB on 16 separate machines, each disk read 117 to 137 MB/s of its 150, and also wrote 45. The rebuild had barely begun, so those writes were the compaction of the sweep that
+follows a restore, and it took a third of the reads. It now pauses while tasks' reads continue, for up to a minute, if half of the disk is free. A limit is needed since the next sweep waits for this one.
+The gain has not been measured by itself: a local cluster with one cut before the freeze showed none.
+
+`recovery.py --event power-on --nodes 12 --tasks 12 --disk-rate 30`, on 8 cores, is at full speed after 3.3 to 3.4 s, for disks that need 1.75 s. The restore takes 1.2 to 1.4 s of that, and the reload 1.1 to 1.2 times the disks' time.
+So **1.3 times in all is missed for short reloads**. The restore waits for etcd and then for the link probes and their verification, which took 3.3 s on the 16 machines while the disks were idle. A reload beside
+the probes would lower the rates from which the dirty limits come, so it was not tried.
+
 ## Open
 
 - Even data has no margin. A set that lost a disk has 15 for 16 readers, and reads 3% more than their data because of partial degraded
