@@ -158,18 +158,33 @@ Future<StripeParts> StripeReader::read_from_any_coding(AttemptPointer attempt, u
   co_return make_unreadable_error();
 }
 
+// During a re-coding most fragments of the new coding do not exist yet. A reconstruction would read the others in vain,
+// from the holders that are ahead, so it comes last.
 Future<StripeParts> StripeReader::copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id) {
   const BlockRange range = get_all_blocks(id);
-  for (const Coding& coding : attempt->codings) {
-    if (coding.shape.data_count == id.data_count()) {
-      std::vector<Part> parts = {{id.index(), range}};
-      Result<StripeParts> bytes = co_await read_or_reconstruct(attempt, coding, std::move(parts)).as_result();
-      if (bytes) {
-        co_return std::move(bytes);
-      }
+  const auto found = std::ranges::find(attempt->codings, uint32_t{id.data_count()},
+                                       [](const Coding& coding) { return coding.shape.data_count; });
+  if (found == attempt->codings.end()) {
+    co_return co_await recode_fragment(attempt, id);
+  }
+  const Coding own_coding = std::move(*found);
+  attempt->codings.erase(found);
+  if (!attempt->codings.empty()) {
+    const Result<Buffer> copy = co_await read_blocks(attempt, own_coding, id.index(), range, false).as_result();
+    if (copy) {
+      co_return StripeParts(*copy);
+    }
+    Result<StripeParts> recoded = co_await recode_fragment(attempt, id).as_result();
+    if (recoded) {
+      co_return std::move(recoded);
     }
   }
-  std::erase_if(attempt->codings, [&id](const Coding& coding) { return coding.shape.data_count == id.data_count(); });
+  std::vector<Part> parts(1, Part{id.index(), range});
+  co_return co_await read_or_reconstruct(attempt, own_coding, std::move(parts));
+}
+
+Future<StripeParts> StripeReader::recode_fragment(AttemptPointer attempt, wire::FragmentId id) {
+  const BlockRange range = get_all_blocks(id);
   const StripeShape shape{id.stripe().stripe_page_count(), id.data_count()};
   count_probe<"store.recoded_fragment">();
   if (id.index() < shape.data_count) {

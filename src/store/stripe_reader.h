@@ -92,7 +92,9 @@ class StripeReader : public AsyncScope {
   static std::vector<Part> list_parts(const StripeShape& shape, uint32_t first_page, uint32_t page_count);
   Future<StripeParts> read_from_any_coding(AttemptPointer attempt, uint32_t first_page, uint32_t page_count);
   Future<StripeParts> copy_or_compute_fragment(AttemptPointer attempt, wire::FragmentId id);
-  // `coding` belongs to `attempt`, which keeps it alive.
+  /// Computes `id` from the codings of `attempt`, which have other data counts.
+  Future<StripeParts> recode_fragment(AttemptPointer attempt, wire::FragmentId id);
+  // `coding` outlives the call.
   /// Reads `parts`, which are of distinct fragments.
   Future<StripeParts> read_or_reconstruct(AttemptPointer attempt, const Coding& coding, std::vector<Part> parts);
   Future<StripeParts> read_whole_stripe(AttemptPointer attempt, const Coding& coding);

@@ -228,13 +228,13 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
     link_seconds =
         std::max(link_seconds + fragment_bytes / link_rate, fragment_bytes / std::max(report.disk_rate, 1.0));
     disk_seconds += estimate_migrated_bytes(context, plan.holders) / get_amplification(plan.holders) / disk_rate;
-    // A re-coding reads each stripe once for the new data fragments, and once for each parity. The busiest disk serves
-    // up to twice its share of that, and one holder may compute a parity of every stripe.
+    // A re-coding reads each stripe once for the new data fragments, and once for each parity.
     const double recoded_bytes = estimate_recoded_bytes(context, plan.holders);
+    const double read_bytes = (1 + store::kMaxParityCount) * recoded_bytes;
     const auto source_count = static_cast<double>(list_holders(record).size());
-    disk_seconds += kPredictionMargin * 2 * (1 + store::kMaxParityCount) * recoded_bytes / source_count /
-                    std::max(report.disk_rate, 1.0);
-    link_seconds = std::max(link_seconds, recoded_bytes / link_rate);
+    disk_seconds += kPredictionMargin * read_bytes / source_count / std::max(report.disk_rate, 1.0);
+    const double received_bytes = std::min(recoded_bytes, read_bytes / static_cast<double>(plan.holders.size()));
+    link_seconds = std::max(link_seconds, received_bytes / link_rate);
   }
   const Duration copy_time = from_seconds(std::max(link_seconds, disk_seconds) + report.boundary_delay_seconds);
   return std::max(copy_time, contains_node(record.controllers, node) ? kControllerHandoverTime : 0s) + kProtocolTime;
