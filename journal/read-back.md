@@ -50,7 +50,7 @@ follows a restore, and it took a third of the reads. It now pauses while tasks' 
 The gain has not been measured by itself: a local cluster with one cut before the freeze showed none.
 
 `recovery.py --event power-on --nodes 12 --tasks 12 --disk-rate 30`, on 8 cores, is at full speed after 3.3 to 3.4 s, for disks that need 1.75 s. The restore takes 1.2 to 1.4 s of that, and the reload 1.1 to 1.2 times the disks' time.
-So **1.3 times in all is missed for short reloads**. The restore waits for etcd and then for the link probes and their verification, which took 3.3 s on the 16 machines while the disks were idle. A reload beside
+With `--disk-rate 10` it takes 6.6 to 6.8 s in three runs, 1.25 times the disks' 5.35 s, and with 150 MB/s 2.1 to 2.2 s for 0.36 s. So **1.3 times in all is missed for short reloads**. The restore waits for etcd and then for the link probes and their verification, which took 3.3 s on the 16 machines while the disks were idle. A reload beside
 the probes would lower the rates from which the dirty limits come, so it was not tried.
 
 ## Open

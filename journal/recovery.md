@@ -49,8 +49,16 @@ with a margin of a quarter. In the simulator that is within 1 to 2 times the rea
 | 10 MB/s | 3.51, 4.17, 4.05 | 8.39, 9.56, 9.24 | 17.7, 19.1, 16.4 |
 | 150 MB/s | 1.17, 1.01 | 4.27, 3.49 | 5.79, 3.92 |
 
-Probable causes, not measured: the dirty pages include those that the model discards at its next boundary, and the sample is a checkpoint,
-beside which the model ran. The next step is to leave those pages out of the forecast.
+The sample's bound was for the flushed pages, but the status scales the bound for the dirty ones, of which the model discards half. The sample now takes the
+dirty pages at the start of its cut. With `--nodes 12 --tasks 12` on 8 cores, the expected time over the real one is:
+
+| Disks | Freeze, s | Before | After |
+|---|---|---|---|
+| 10 MB/s | 4.3 | 1.9 | 1.4, three times |
+| 30 MB/s | 1.5 to 1.6 | 2.2, 2.3 | 1.6 |
+| 150 MB/s | 0.42 | | **4.4, 4.9: missed** |
+
+In the last row the processors are the limit, and the sampled checkpoint took 2.3 times as long as the freeze, beside the running model. The other factor was not traced.
 
 ## The pages of a moved task
 

@@ -52,3 +52,9 @@ and 1.34 at 40 ms. The even case moves between 1.22 and 1.37 with unrelated chan
 Short even flushes take 1.2 to 1.37 times the roofline. A long one takes 1.15; in the simulated disk the sync alone is 8 ms
 for each 100 ms batch. With one disk suddenly at a tenth, 20 stripes of the even case are rewritten
 ([freeze-speed.md](freeze-speed.md) has the later changes). Rewriting only the late fragment would be cheaper, but would change the stripe's group.
+
+## Re-coding read the new coding first
+
+The real time of a simulated detach from 10 nodes varied from 8.1 to 13.2 s, and its prediction doubled the reads to cover that. A trace of the disks showed that the holders that had finished were
+saturated with reads. A holder first tried to reconstruct its fragment from the new coding, which read up to seven fragments from those holders, mostly in vain. It now tries a copy, then the old coding,
+and reconstructs last. The detach takes 6.1 to 6.2 s in 12 seeds, and one from 6 nodes 11.0 s in place of 11.7 to 16.5. The prediction is 1.1 to 1.7 times the real time.

@@ -39,8 +39,8 @@ double DetachPredictionTest::measure_ratio() {
   return predicted_seconds / seconds;
 }
 
-// The groups that the writer happens to choose decide how many parities one holder computes, and so change the real
-// time by a factor of 1.5. The prediction must cover every choice, and be near the slowest.
+// The seed decides how many parities each holder computes. The prediction must cover every seed, and be near the
+// slowest.
 TEST_P(DetachPredictionTest, CountsTheReadsOfWholeStripes) {
   std::vector<double> ratios;
   for (options.world.seed = 1; options.world.seed <= 4; ++options.world.seed) {

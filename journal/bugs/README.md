@@ -163,6 +163,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L430](L430-ensemble-shrinks-after-reboots.md) | The ensemble shrank while rebooted controllers waited for their readmission | fixed |
 | [L431](L431-node-reaches-one-peer.md) | A node that reached only the leader stalled a view change and an alarm's freeze | fixed |
 | [L432](L432-early-cut-on-upper-bound.md) | A short alarm interrupted a job with most of its time left | fixed |
+| [L520](L520-running-batch-counted-twice.md) | A freeze failed on disks that had room for it | fixed |
 | [L420](L420-short-alarm-waits-for-dropped-node.md) | A short alarm waited for a node that had been dropped | fixed |
 | [H460](H460-invalid-save-ends-checkpoints.md) | An invalid save of an MPI job ended the periodic checkpoints | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |

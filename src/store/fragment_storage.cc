@@ -95,7 +95,12 @@ bool FragmentStorage::add_damaged_fragment(const wire::FragmentId& id) {
 }
 
 uint64_t FragmentStorage::get_total_bytes(uint64_t withheld_bytes) const {
-  const uint64_t reported_bytes = clock_.now() < unreported_shortage_end_time_ ? 0 : disk_.get_free_bytes();
+  uint64_t reported_bytes = 0;
+  if (clock_.now() >= unreported_shortage_end_time_) {
+    reported_bytes = disk_.get_free_bytes();
+    // The running batch still counts as backlog, so the blocks that it has already taken must not count again.
+    reported_bytes += std::min(running_batch_bytes_, subtract_saturating(free_bytes_before_batch_, reported_bytes));
+  }
   const uint64_t free_bytes = subtract_saturating(reported_bytes, withheld_bytes) / sharing_count_;
   return std::min(size_limit_, used_bytes_ + std::min(free_bytes, UINT64_MAX - used_bytes_));
 }
@@ -263,6 +268,8 @@ Future<> FragmentStorage::write_batch() {
   parts.front() = store::encode_batch_header(open_segment_, offset, fragments);
   const uint64_t header_size = parts.front().size();
 
+  free_bytes_before_batch_ = disk_.get_free_bytes();
+  running_batch_bytes_ = data_size;
   rate_meter_.begin_batch(data_size);
   const std::string name = store::get_segment_name(open_segment_);
   Result<> result = co_await monitored_disk_.write(name, offset, std::move(parts)).as_result();
@@ -274,7 +281,7 @@ Future<> FragmentStorage::write_batch() {
   if (result.has_error(ErrorCode::kNoSpace) && disk_.get_free_bytes() > header_size + data_size) {
     unreported_shortage_end_time_ = clock_.now() + kRefusalLifetime;
   }
-  backlog_bytes_ -= data_size;
+  backlog_bytes_ -= std::exchange(running_batch_bytes_, 0);
   add_file_bytes(open_segment_, header_size + data_size);
 
   for (size_t index = 0; index < batch_.size(); ++index) {

@@ -187,6 +187,9 @@ class FragmentStorage : public AsyncScope {
   /// The appends that are at the disk.
   std::vector<Append> batch_;
   uint64_t backlog_bytes_ = 0;
+  /// The part of the backlog that is at the disk, and the free bytes of the file system before that write.
+  uint64_t running_batch_bytes_ = 0;
+  uint64_t free_bytes_before_batch_ = 0;
   bool is_writing_ = false;
   bool is_close_requested_ = false;
   bool is_reclaiming_ = false;

@@ -184,6 +184,16 @@ TEST_F(FragmentStorageTest, FullDiskRefusesAppendsAndIsCompacted) {
   }
 }
 
+TEST_F(FragmentStorageTest, RunningBatchCountsOnlyOnceAgainstTheFreeSpace) {
+  disk.get_options().capacity = kQuota;
+  ASSERT_TRUE(reopen_storage(0));
+  uint64_t lowest_free_bytes = UINT64_MAX;
+  for (const Future<> append = start_append(0); !append.is_ready(); scheduler.run_for(1ms)) {
+    lowest_free_bytes = std::min(lowest_free_bytes, storage->get_free_bytes());
+  }
+  EXPECT_GE(lowest_free_bytes + kPageSize, storage->get_free_bytes());
+}
+
 TEST_F(FragmentStorageTest, MigrationLeavesWholePagesForASmallManifest) {
   using Source = FragmentStorage::Source;
   const auto append_page = [this](uint32_t sequence, Source source) {
