@@ -177,9 +177,10 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
   // With more credit than room, a node would stall at its share of the room while other nodes leave theirs unused.
   space.reservable_bytes =
       std::min(space.reservable_bytes, std::max(space.writable_bytes, space.get_exhaustion_margin()));
-  // Credit is withheld from migrations, so they would be slow if it took all the room.
+  // Credit is withheld from migrations, so they would be slow if it took all the room. They copy at most what is
+  // stored, and a job that is throttled for less fills the disks with its writeback.
   if (has_pending_migration(*context.get_record().placement)) {
-    space.reservable_bytes /= 2;
+    space.reservable_bytes -= std::min(space.reservable_bytes / 2, space.used_bytes);
   }
   space.flush_bytes = to_byte_count(sum_flush_bytes(context) * amplification);
   space.free_bytes = to_byte_count(measure_free_space(context, 1).get_page_bytes() * amplification);

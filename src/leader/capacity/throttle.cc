@@ -15,6 +15,13 @@ double get_excess_factor(uint64_t working_set_count, uint64_t credit_count) {
          static_cast<double>(std::max<uint64_t>(credit_count, 1));
 }
 
+bool is_limited_by_space(const LeaderContext& context, uint64_t credit_count, uint64_t flushable_count) {
+  const DiskSpace space = measure_disk_space(context);
+  const double page_size = kPageSize * get_amplification(context);
+  return static_cast<double>(space.writable_bytes) < static_cast<double>(credit_count) * page_size ||
+         static_cast<double>(space.reservable_bytes) < static_cast<double>(flushable_count) * page_size;
+}
+
 }  // namespace
 
 std::unique_ptr<wire::ThrottleT> find_throttle(const LeaderContext& context) {
@@ -55,8 +62,7 @@ std::unique_ptr<wire::ThrottleT> find_throttle(const LeaderContext& context) {
     throttle->cause = lacks_memory ? wire::ThrottleCause::kMemory : wire::ThrottleCause::kLink;
     working_set_count = worst_report->working_set_count;
     credit_count = worst_report->max_credit_count;
-  } else if (static_cast<double>(measure_disk_space(context).writable_bytes) <
-             static_cast<double>(credit_count * kPageSize) * get_amplification(context)) {
+  } else if (is_limited_by_space(context, credit_count, flushable_count)) {
     throttle->cause = wire::ThrottleCause::kSpace;
   }
   time_factor = std::max({1.0, time_factor, lacks_memory ? 0 : node_factor});
