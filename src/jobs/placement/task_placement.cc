@@ -62,9 +62,10 @@ TaskPlacement expand_blocks(const PlacementProblem& problem, const BlockSizes& s
 /// Splits the tasks of a problem into blocks whose predicted times stay within a limit.
 class BlockPartitioner {
  public:
-  /// A host may exceed its limits as far as its entry of `allowed_blocks` does.
-  BlockPartitioner(const PlacementProblem& problem, std::vector<TaskBlock> allowed_blocks)
-      : problem_(problem), allowed_blocks_(std::move(allowed_blocks)) {
+  /// A host may exceed its limits as far as its entry of `allowed_blocks` does. `size_limits` always apply, and have
+  /// room for all tasks.
+  BlockPartitioner(const PlacementProblem& problem, std::vector<TaskBlock> allowed_blocks, BlockSizes size_limits)
+      : problem_(problem), allowed_blocks_(std::move(allowed_blocks)), size_limits_(std::move(size_limits)) {
     has_capacity_limits_ = is_feasible(kNoTimeLimit);
     min_time_ = find_min_time();
   }
@@ -128,7 +129,8 @@ class BlockPartitioner {
           block.task_count > std::max<size_t>(kMaxTasksPerNode, allowed.task_count) ||
           block.touched_page_count > std::max(host.max_touched_page_count, allowed.touched_page_count) ||
           block.written_page_count > std::max(host.max_written_page_count, allowed.written_page_count);
-      if ((has_capacity_limits_ && exceeds_capacity) || block.predict_time(host) > time_limit) {
+      if (block.task_count > size_limits_[host_index] || (has_capacity_limits_ && exceeds_capacity) ||
+          block.predict_time(host) > time_limit) {
         return block.task_count - 1;
       }
     }
@@ -176,6 +178,7 @@ class BlockPartitioner {
 
   const PlacementProblem& problem_;
   std::vector<TaskBlock> allowed_blocks_;
+  BlockSizes size_limits_;
   bool has_capacity_limits_ = true;
   double min_time_ = 0;
 };
@@ -217,6 +220,20 @@ HostShares compute_shares(const PlacementProblem& problem) {
     shares.max_sizes.push_back(get_rank(host, size + 1) == last_choice.first ? size + 1 : size);
   }
   return shares;
+}
+
+/// After a restore the estimates of speed may stem from one disturbed step, and the page limits may not be known yet.
+/// So while there is a slot for each task, they give no host more tasks than it has slots, or than it has now.
+BlockSizes compute_spread_limits(const PlacementProblem& problem) {
+  const std::vector<TaskBlock> blocks = collect_blocks(problem, problem.get_current_placement());
+  BlockSizes limits;
+  size_t free_slot_count = 0;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const HostCapacity& host = problem.hosts[index];
+    free_slot_count += host.slot_count - std::min(host.slot_count, host.other_task_count);
+    limits.push_back(std::max(host.slot_count, blocks[index].task_count));
+  }
+  return problem.tasks.size() <= free_slot_count ? limits : BlockSizes(blocks.size(), problem.tasks.size());
 }
 
 }  // namespace
@@ -268,7 +285,8 @@ double predict_step_time(const PlacementProblem& problem, const TaskPlacement& p
 }
 
 TaskPlacement spread_tasks(const PlacementProblem& problem) {
-  const BlockPartitioner partitioner(problem, std::vector<TaskBlock>(problem.hosts.size()));
+  const BlockPartitioner partitioner(problem, std::vector<TaskBlock>(problem.hosts.size()),
+                                     compute_spread_limits(problem));
   const HostShares shares = compute_shares(problem);
   const TaskPlacement even_placement = expand_blocks(problem, shares.sizes);
   const double min_time = partitioner.get_min_time();
@@ -279,7 +297,8 @@ TaskPlacement spread_tasks(const PlacementProblem& problem) {
 }
 
 TaskPlacement balance_tasks(const PlacementProblem& problem) {
-  const BlockPartitioner partitioner(problem, collect_blocks(problem, problem.get_current_placement()));
+  const BlockPartitioner partitioner(problem, collect_blocks(problem, problem.get_current_placement()),
+                                     BlockSizes(problem.hosts.size(), problem.tasks.size()));
   return partitioner.shift_boundaries(kBalanceTolerance * partitioner.get_min_time(), BlockSizes(problem.hosts.size()),
                                       BlockSizes(problem.hosts.size(), problem.tasks.size()));
 }

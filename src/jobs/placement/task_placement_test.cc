@@ -58,6 +58,19 @@ TEST(TaskPlacementTest, BlocksStayContiguousWhenNodesLeaveAndJoin) {
   EXPECT_EQ(spread_tasks(make_problem("23", "0123")), parse_nodes("23"));
 }
 
+TEST(TaskPlacementTest, EstimatesOfSpeedOversubscribeNoHostWhileEachTaskHasASlot) {
+  PlacementProblem problem = make_problem("0011223", "01345");
+  for (HostCapacity& host : problem.hosts) {
+    host.slot_count = 2;
+    host.slowness = host.node == NodeId{0} ? 0.1 : 1;
+  }
+  const TaskPlacement placement = spread_tasks(problem);
+  ASSERT_EQ(placement.size(), problem.tasks.size());
+  for (const HostCapacity& host : problem.hosts) {
+    EXPECT_LE(std::ranges::count(placement, host.node), 2);
+  }
+}
+
 TEST(TaskPlacementTest, TasksAvoidOtherJobs) {
   for (const size_t slot_count : {1, 32}) {
     for (const char* current : {"-", "3"}) {
