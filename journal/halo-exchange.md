@@ -76,6 +76,24 @@ at the end of each: a `sendmsg` on loopback takes 8 to 12 us. No message can car
 From each language, four periodic faces of a tile of 20 x 20 x 30 to the task itself (`bench/bindings/run.py`), in us, medians of 5:
 C 6.4, C++ 7.8, Fortran 10.8 and Python 44.5; with kept transfers 5.9 to 8.1. A cache of the encoded views took their conversion in Python from 55 to 20 us.
 
+After these changes, as medians and ranges of the ratios of 3 alternating runs, or 5 on one node, beside shared-memory MPI:
+
+| Case | 8 nodes | 2 nodes of 4 tasks | 1 node | Target |
+|---|---|---|---|---|
+| floe-ocean, 1 degree, 300 steps (200 on 1 node) | 0.94 (0.91 to 1.01) | 0.96 (0.90 to 0.97) | 0.98 (0.77 to 1.07) | 0.9; 1.0 on 1 node |
+| floe-ocean, 2 degrees, 15 levels; 5 runs | 0.86 (0.85 to 1.01) | | | |
+| `layers` | 0.93 (0.82 to 0.98) | 1.08 (1.06 to 1.12) | | 0.9 |
+| `layers-unaligned` | **0.86 (0.84 to 0.93): missed** | 1.02 (0.97 to 1.03) | | 0.9 |
+| `substeps` | 0.92 (0.89 to 0.97) | 0.98 (0.98 to 1.07) | 1.02 (0.93 to 1.12) | 0.9; 1.0 |
+| `sums` | 0.94 (0.89 to 0.95) | 1.08 (1.04 to 1.10) | | 0.9 |
+| `small-tiles` | 0.93 (0.92 to 0.97) | 1.36 (1.35 to 1.39) | 1.05 (0.99 to 1.51) | |
+| `jacobi` | 1.00 (0.91 to 1.01) | **0.87 (0.80 to 0.92): missed**, not profiled | | 0.95 |
+| `jacobi-small` | **0.85 (0.84 to 0.87): missed** | 1.03 (0.94 to 1.03) | **0.97 (0.88 to 1.05): missed** | 0.95; 1.0 |
+| `allreduce` | 1.04 (0.97 to 1.25) | 2.15 (1.96 to 2.16) | | 1.0 |
+
+The release before them had 0.93 (0.91 to 0.93) for the first cell on this machine, at 35 steps/s where it now has 73. So most of the difference from the EPYC's 0.79 is
+the machine's, and the kernel's gain is both twins'.
+
 ## Cycles
 
 A task that has waited 700 ms for a peer's call publishes a label (`sync/cycle_detector`), which travels with the progress that a stall already fetches. A detector

@@ -66,7 +66,7 @@ virtual machine, after the two or three moves of the first 15 s. Perfect balance
 
 | Case | Relative to MPI | Perfect balance | Target |
 |---|---|---|---|
-| 25 substeps, 8 nodes | **1.80 (1.69 to 1.93): missed** | 2.7 | 2.0 |
+| 25 substeps, 8 nodes | **1.80 (1.69 to 1.93; 1.62 in a later run): missed** | 2.7 | 2.0 |
 | 25 substeps, 2 nodes of 4 cores | **1.95 (1.89 to 2.06): missed** | 2.7 | 2.0 |
 | 3 substeps, as with wide halos; 8 nodes | 2.35 (2.27 to 2.48) | 3.0 | 2.0 |
 
@@ -76,3 +76,6 @@ all with cold caches: no function of those has 5% of the profile. [Sleeping and 
 
 The model took 5 to 8 tasks on 4 cores as equally slow. With equal total work on 8 cores and steps of 1 to 100 ms, one run each, 10 tasks ran at 0.74 to 1.05 times the
 speed of 16, where it predicted 0.63, and 12 tasks at 0.86 to 0.92, against 0.75. The factor is now a third of the way from the tasks per core to the next integer.
+
+A window that overlaps a flush or a reload still enters the estimates, since the home knows of neither. One such window put 25 GB on machines of 12 GiB after a restore. So
+without valid page limits, a spread gives a host at most one task beyond its share. With them it does not, since that would undo a balanced placement at each detach.

@@ -7,6 +7,7 @@
 #include <queue>
 #include <ranges>
 
+#include "base/pages.h"
 #include "jobs/record/job_record.h"
 
 namespace floe {
@@ -71,6 +72,7 @@ class BlockPartitioner {
   }
 
   double get_min_time() const { return min_time_; }
+  bool has_capacity_limits() const { return has_capacity_limits_; }
 
   /// Keeps each boundary as near to the current one as `time_limit` allows, and next the sizes from `min_sizes` to
   /// `max_sizes`. `time_limit` is at least `get_min_time`.
@@ -222,18 +224,36 @@ HostShares compute_shares(const PlacementProblem& problem) {
   return shares;
 }
 
+/// Whether the pages of every task and the limits of every host are known, and the tasks fit within them.
+bool do_page_limits_apply(const PlacementProblem& problem) {
+  const size_t host_count = problem.hosts.size();
+  return std::ranges::count(problem.tasks, 0U, &TaskLoad::touched_page_count) == 0 &&
+         std::ranges::count(problem.hosts, UINT64_MAX, &HostCapacity::max_touched_page_count) == 0 &&
+         BlockPartitioner(problem, std::vector<TaskBlock>(host_count), BlockSizes(host_count, problem.tasks.size()))
+             .has_capacity_limits();
+}
+
 /// After a restore the estimates of speed may stem from one disturbed step, and the page limits may not be known yet.
-/// So while there is a slot for each task, they give no host more tasks than it has slots, or than it has now.
+/// So while there is a slot for each task, they give no host more tasks than it has slots, or than it has now. With
+/// more tasks and no page limits, a host gets at most one task beyond its share of the slots.
 BlockSizes compute_spread_limits(const PlacementProblem& problem) {
-  const std::vector<TaskBlock> blocks = collect_blocks(problem, problem.get_current_placement());
-  BlockSizes limits;
+  const size_t task_count = problem.tasks.size();
+  size_t slot_count = 0;
   size_t free_slot_count = 0;
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    const HostCapacity& host = problem.hosts[index];
+  for (const HostCapacity& host : problem.hosts) {
+    slot_count += host.slot_count;
     free_slot_count += host.slot_count - std::min(host.slot_count, host.other_task_count);
-    limits.push_back(std::max(host.slot_count, blocks[index].task_count));
   }
-  return problem.tasks.size() <= free_slot_count ? limits : BlockSizes(blocks.size(), problem.tasks.size());
+  BlockSizes limits(problem.hosts.size(), task_count);
+  if (task_count <= free_slot_count || !do_page_limits_apply(problem)) {
+    const std::vector<TaskBlock> blocks = collect_blocks(problem, problem.get_current_placement());
+    for (size_t index = 0; index < limits.size(); ++index) {
+      const size_t host_slot_count = problem.hosts[index].slot_count;
+      const size_t share = divide_rounding_up(task_count * host_slot_count, slot_count);
+      limits[index] = std::max(task_count <= free_slot_count ? host_slot_count : share + 1, blocks[index].task_count);
+    }
+  }
+  return limits;
 }
 
 }  // namespace

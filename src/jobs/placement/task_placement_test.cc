@@ -71,6 +71,22 @@ TEST(TaskPlacementTest, EstimatesOfSpeedOversubscribeNoHostWhileEachTaskHasASlot
   }
 }
 
+TEST(TaskPlacementTest, EstimatesOfSpeedCrowdAHostOnlyWithinValidPageLimits) {
+  const auto count_tasks_of_fast_host = [](uint64_t task_page_count, uint64_t max_written_page_count) {
+    PlacementProblem problem = make_problem("000111222333", "012");
+    for (TaskLoad& task : problem.tasks) {
+      task.touched_page_count = task_page_count;
+    }
+    for (HostCapacity& host : problem.hosts) {
+      host = {host.node, host.node == NodeId{0} ? 0.1 : 1, 1, 0, 16, max_written_page_count};
+    }
+    return std::ranges::count(spread_tasks(problem), NodeId{0});
+  };
+  EXPECT_EQ(count_tasks_of_fast_host(2, 100), 8);
+  EXPECT_EQ(count_tasks_of_fast_host(0, 100), 5);
+  EXPECT_EQ(count_tasks_of_fast_host(2, 1), 5);
+}
+
 TEST(TaskPlacementTest, TasksAvoidOtherJobs) {
   for (const size_t slot_count : {1, 32}) {
     for (const char* current : {"-", "3"}) {
