@@ -81,7 +81,7 @@ Units are written at their final offsets, in a buffer of 1.4 times the size of r
 | Three-dimensional ocean | 3.37; 3.33 | 1.19 to 1.55; 2.33 to 2.44 | 2.9 to 4.2; 5.8 to 6.5 |
 | Synthetic floats | 3.23; 3.23 | 1.33 to 1.84; 1.67 to 1.99 | 1.3 to 1.7; 2.0 to 2.4 |
 
-**The target of 4 GB/s is missed on this machine**, where a plain copy of cold bytes runs at 4.4. Zstandard still has 19% of the profile, for trials and for the units that it wins, and the search for zero
+**The target of 4 GB/s is missed on the Xeon**, where a plain copy of cold bytes runs at 4.4. Zstandard still has 19% of the profile, for trials and for the units that it wins, and the search for zero
 pages 8%. A group of floats fills only half a vector.
 
 The thorough effort runs at 0.3 to 0.8 GB/s for 2 to 5% of the size. That pays in a freeze that waits for disks, but a checkpoint took those cores from the model. So while writes are allowed, it needs 20 times

@@ -91,7 +91,7 @@ After these changes, as medians and ranges of the ratios of 3 alternating runs, 
 | `jacobi-small` | **0.85 (0.84 to 0.87): missed** | 1.03 (0.94 to 1.03) | **0.97 (0.88 to 1.05): missed** | 0.95; 1.0 |
 | `allreduce` | 1.04 (0.97 to 1.25) | 2.15 (1.96 to 2.16) | | 1.0 |
 
-The release before them had 0.93 (0.91 to 0.93) for the first cell on this machine, at 35 steps/s where it now has 73. So most of the difference from the EPYC's 0.79 is
+The release before them had 0.93 (0.91 to 0.93) for the first cell on the Xeon, at 35 steps/s where it now has 73. So most of the difference from the EPYC's 0.79 is
 the machine's, and the kernel's gain is both twins'.
 
 ## Cycles
@@ -113,4 +113,4 @@ the next hung too, if the sockets' buffers were smaller than the messages. A soc
 - `floe_neighbor_barrier`, and the barrier between the steps of a job without neighbours, still go through the nodes.
 - A node holds three descriptors for each channel. An all-to-all exchange among hundreds of tasks of one node exhausts them, which fails the job.
 - A wait of over 100 ms turns on forwarding, so up to a ring of the next message travels twice.
-- The tasks' sockets have no priority over a flush. This machine has no `netem`, so no change was timed at a long round trip.
+- The tasks' sockets have no priority over a flush. The Xeon's kernel has no `netem`, so no change was timed at a long round trip.

@@ -72,4 +72,4 @@ The tests' nodes shared /dev/shm and a host name, which hid that neither library
 
 ## Models
 ROMS first differed from a plain run by 2e-4 K. Without Floe, its own restart after 17 steps differed too, and that after 16 did not.
-MPICH 4.0.2 with `UCX_TLS=tcp` hung in `MPI_Finalize` in 1 of 3 plain runs, so the tests give it shared memory.
+MPICH 4.0.2 with `UCX_TLS=tcp` hung in `MPI_Finalize` in 1 of 3 plain runs, so the test on several machines waits only for its result.

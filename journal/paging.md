@@ -82,7 +82,7 @@ New memory was cheap here. On machines whose host takes free pages back it cost 
 Images are bounded by `memory`: beyond it writers wait for the flush. That shortage no longer starts the writeback of half of the memory.
 Compressing images at once would nearly halve them, and is not built.
 
-Floors on this machine, in processor seconds a GB with 4 threads (`pread` is the copy of an image):
+Floors on the Xeon, in processor seconds a GB with 4 threads (`pread` is the copy of an image):
 
 | Operation | Cost | Operation | Cost |
 |---|---|---|---|

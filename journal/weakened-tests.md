@@ -3,7 +3,7 @@
 | Id | What was exempt | Now |
 |---|---|---|
 | T1 | Faulty alarms spared most controllers, the leader's link, the disks of three nodes, and racks after a join. | All are drawn, as are failing disks, unequal machines and alarms in any state that says `PROTECTED`. They found [L100](bugs/L100-sweep-blocks-flush.md), [L101](bugs/L101-publication-known-only-to-leader.md) and [H100](bugs/H100-restore-during-readmission.md). |
-| | | Still spared: hosts of tasks, which hold unsaved writes, and the leader's link if there is no third node to relay it. A short node timeout no longer spares it ([H104](bugs/H104-drop-before-the-relay.md)). |
+| | | Still spared: hosts of tasks, which hold unsaved writes, homes that a job needs, a third unreliable disk, and the leader's link if there is no third node to relay it. A short node timeout no longer spares it ([H104](bugs/H104-drop-before-the-relay.md)). |
 | T3 | Late disks counted as lost. Long faults hit two nodes, and long partitions are never partial. | Late disks beside old ones are drawn. The rest stays: a node that is dropped takes its disk with it, so a third exceeds the promise, and only `view-change-alarm` simulates the relay that ends a real partial partition after 7 s. The campaign's `quorum-outage` and tests/test_outage_network.py cover both on real processes. |
 | T4 | Any loss was allowed during an operator's restore. The battery was checked in 40% of long outages. | A loss is allowed only in a restore of the cut that the operator asked for. The other outages have faults of any size, so `protected-alarm` checks the deadline instead. |
 | T5 | Six fixes had no test. | 840b073 ([K33](bugs/README.md)) and 8d2dfa2 (`LinkLatency`) have one. Tests written for 5d430e5 and 83fe691 also passed without those fixes, and were discarded. f588f74 and a2d6cb6 were not tried. |
@@ -12,10 +12,49 @@
 At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
 ([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).
 
-## Changes to existing tests since c57a3f2
+## Changes to existing tests since 2f594e2b
+
+The verdicts are model-labelled. A model that had written none of the changes read the difference between 2f594e2b and 8b3ca928 (79 commits), for each
+test, oracle, simulator draw and probe list that lost or changed a line. It ran none of them. No file in models/ changed.
+
+These are weaker, and may hide a loss:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `test_pages_are_intact_after_each_pass_and_a_restore_undoes_the_later_ones` | A discard and another pass now precede its second check (f08c6483). | The stores of the first pass after the checkpoint, which the discard erases |
+| `faulty-alarm` | It spared hosts of tasks. It now spares each node that the record says a job needs, or whose request for a job's location is open (d53d5e12). | The death of a home with no standby, or whose job ended after the last cut. That remainder of [L552](bugs/L552-home-of-laptop-job.md) has no expected failure. An alarm whose victims are all spared at the last moment still counts as survived. |
+| | It breaks no disk if the record lists two others as suspect or failed (68ad088d). | That alarm. A third loss exceeds the promise, but the exemption trusts the record, and the commit names no seed and adds no test. |
+| `view-change-alarm` | It spares a node with an open request for a job's location, and the only peer of an isolated node. | See the next section. It also isolates a node only with a leader that is healthy, on mains and not leaving. |
+
+These are weaker, but hide no loss:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `test_job_survives_the_loss_of_the_machine_of_mpirun` | MPICH now uses TCP, over which its `MPI_Finalize` can hang, so the test waits only for the result. | That an MPICH job on several machines ends. The result and the history are checked. |
+| tests/mpi/ring.c | It flushes its history before it prints the result. | The records that only its last exit wrote. It still flushes nothing at a save. |
+| The default seeds | Every seventh has backups and no scratch page. Half restrict the ring job to the laptops, if there are any. | Those seeds' former draws, which the other seeds keep |
+| The simulator's channels | With `has_task_sockets` their sockets now open. | Collectives that nodes forward throughout, as they did in each such seed |
+
+Two expected failures are new, and both are strict: those of [L542](bugs/L542-start-erases-records.md) and [L571](bugs/L571-unflushed-rank-files.md). The second
+asserts only the first record, despite its name. `RetainedFilesTest` is the one new skip, if the temporary directory is on the file system of /dev/shm.
+
+The other changes are stricter, follow a signature, or follow a change of the right answer:
+
+| Test | Why it is as strict |
+|---|---|
+| `GroupOracle` accepts a rollback before a paused node gets a request. | It checked no store for such a request. It now also checks exports. |
+| The simulator's relays work both ways, and chain. | So do the real ones, which the test of [L554](bugs/L554-two-nodes-with-one-link.md) checks. |
+| `kScriptedProbes` has one more entry, and two fewer. | The new one has a scripted test, and the seeds must now reach the other two. |
+| `RenamedFileThatWasTooLargeToSaveIsKept` is deleted. | Such a file is now renamed back. `LargeFileThatWasOverwrittenAfterItsRenameIsKeptWithoutUnrelatedFiles` has the case that is kept. |
+| Two expected failures of test_file_rollback.py pass. | One also checks contents. The other is among 15 cases that compare the whole tree. |
+| `test_open_compressed_file_is_named` is deleted. | `test_open_file_that_libfloe_cannot_flush_is_named` has that file and two more. |
+| The ranks of `test_incomplete_save_never_counts` agree through a file. | Only rank 0 now gets the signal ([W572](bugs/W572-signal-save-of-different-steps.md)). Its assertions are unchanged. |
+| test_ocean.py delays each exchange by 60 ms, not 10. | The delay only keeps the job running until the last fault. Its assertions are unchanged. |
+
+## Changes to existing tests from c57a3f2 to 2f594e2b
 
 The verdicts are model-labelled. A model that had written none of the changes read the difference between c57a3f2 and bdbc94eb, for each test,
-oracle, checker and simulator draw that lost or changed a line. It ran none of them.
+oracle, checker and simulator draw that lost or changed a line. It ran none of them. The rows of `view-change-alarm` were updated with its later changes.
 
 These are weaker, and may hide a loss:
 
@@ -29,12 +68,12 @@ These are weaker, but hide no loss:
 
 | Test | Change | What is no longer checked |
 |---|---|---|
-| `DetachPredictionTest` | It runs four seeds. Each must be within the prediction, but only the slowest within half of it. | The tightness for the other three. The bound is stricter. On ten seeds case 6 took 8.1 to 12.4 s, since the writer's choice of groups decides how many parities one holder computes, and the prediction of 20.3 s must cover the worst. |
+| `DetachPredictionTest` | It runs four seeds. Each must be within the prediction, but only the slowest within half of it. | The tightness for the other three. The bound is stricter. The spread of 8.1 to 12.4 s that justified this came from [needless reads](store.md#re-coding-read-the-new-coding-first), and is gone, but the test is unchanged. |
 | `HostOfATaskThatNoHeartbeatReportedIsNotDroppedAsAReader` | It pauses the host at its first step, since it is droppable until then. | That no heartbeat has reported the task by then |
 | `DetachOfItsHomeMovesAFinishedJobThatNoCutHolds` | It accepts any changed group on the new home. | That the job is the cause, and not a mark for pages |
 | `PredictsNothingForIrregularReads` | Its intervals are a cycle, which is now learned. Its successor allows under 100 pushes in 1,000 random periods. The fixture accepts a push for any client. | That no page is pushed needlessly, and for which client |
 | `test_checkpoint_completes_beside_a_thread_that_outlives_its_task` | It is no longer an expected failure, but its log is now flushed, so no process exits. | The time of a cut that must end such a process. `test_cut_does_not_name_the_closed_file_of_a_lingering_process` checks only its files. |
-| `test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log` | `test_checkpoint_splits_no_log` replaces it, and is stricter for checkpoints. | The records of a log that a new process rotates. Only the truncation is tested across a pause. |
+| `test_checkpoints_lose_no_record_of_a_program_that_restarts_its_log` | `test_checkpoint_splits_no_log` replaces it, and is stricter for checkpoints. | Nothing now: test_recreated_files.py checks a log that a new process rotates. |
 | The expected failures of L39 and L41 | They pass with the same workloads. | What remains of each has no expected failure: a pool whose size is hidden too, and output that exceeds the unused credit. |
 
 The scenario with groups runs after the other, so it weakens nothing. It now draws every event and the MPI job.
