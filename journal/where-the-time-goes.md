@@ -4,7 +4,88 @@
 
 No single machine holds 2 TB, and on one machine all nodes share the processors, the memory bus and one disk.
 
-1. On 16 machines: does the three-dimensional model keep its ratio to MPI at a round trip of 2 ms? What do a checkpoint and a
-   recovery cost with gigabytes on each machine? This also rehearses the next run.
-2. With 2 TB: does the main job survive a periodic checkpoint, an alarm, a power cut and two destroyed machines with its digest? In each
+1. On 16 machines: what do a step, a checkpoint and a restore cost at a round trip of 2 ms, with gigabytes on each machine?
+2. With 2 TB: does the main job survive a checkpoint, an alarm, a power cut and two destroyed machines with its digest? In each
    phase, how far is it from the hardware's limit, what do the machines do, and why are the last ones last?
+
+## The run with 2 TB
+
+`floe run --tasks 950 --restartable -- floe-ocean --relief etopo5.cdf --levels 32 --refine 11 --steps 16`, a region of 2.04 TB. It ran once
+without faults, and once through a requested checkpoint, an alarm, a power cut, two destroyed machines and three power-ons. **Both printed
+the same digest,** which begins with e6b4de0f.
+
+| Setting | Value |
+|---|---|
+| Machines | 320 virtual machines with 3 cores, 12 GiB and 25 GB of disk. 256 of them lack the disk space for three copies. |
+| Disks | Capped at 120 MB/s, so that together they equal 256 of 150 MB/s |
+| Links | Tunnels on the machines' own cores, with a round trip of 2 ms or more. On 16 machines with 4 cores, plain TCP among all carried 188 to 476 MB/s. |
+| Processors | They differ, and the host takes up to half of the time of some ("stolen" time). |
+| Deadline | 4 minutes for the alarm, but 15 for the dirty bound, since one starved machine had [throttled a rehearsal](#rehearsals-on-16-machines) |
+| Code | f2c9bf42 with the credit of migrations; for the last power-on, 277898e2 with that and the placement's limit |
+
+`bench/sample_machine.py` sampled each machine twice a second, and `bench/phase_report.py` summed the samples. A machine has finished a phase once
+it has written, or allocated, 99% of its bytes. The shares last until 90% have finished. "Other" is the tunnel, the rest of the kernel and stolen time.
+The last column is the state of the tasks' main threads. Each figure is from one run.
+
+| Phase | Time, s | Limit, s | 50%; 90%; last, s | Cores: task; node; other; idle | MB/s a machine: sent; disk | Tasks: running; wait for a page; wait for other tasks |
+|---|---|---|---|---|---|---|
+| Initialization | 23.6 | 6.5 | All at its end | 15; 27; 12; 46% | 9; 0 | 24; 34; 41% |
+| First time step | 17.6 | 4.0 | 5.8; 6.7; 11.3 for the frames | 4; 70; 17; 8% | 8; 0 | 8; 84; 6% |
+| A later step | 3.5 to 6.0; median 4.1 | 1.55 | 1.5; 1.8; 3.9 of compute | 32; 2; 6; 59% | 9; 0 | 35; 0; 64% |
+| Checkpoint, which cost the job about 19 s | 28.0 | 9.9 | 18.1; 20.2; 26.9 | 15; 25; 28; 32% | 65; 59 | 29; 24; 45% |
+| **Alarm to safe** | **15.2** | **8.0** | 11.8; 12.7; 14.4 | 9; 18; 23; 50% | 76; 76 | 9; 0; 90% |
+| Power-on until `running` | 56.5 without two machines; 8.4 once they were dropped | 30, the node timeout; 0 | | | | |
+| From then until full speed | **218** | 9.6 | 31; 50; about 185 | 4; 41; 33; 22% | 68; 21 | 22; 61; 5% |
+| Digest and output | 23.6 | 1.4 | 1.8; 2.1; 23.6 | 65; 1; 2; 31% | 1; 0 | 68; 0; 31% |
+
+The job's slowest requests are its steps. The median task computed 1.51 s a step, the slowest 1% 2.5 s or more, and the slowest 3.88 s.
+`floe status` took 0.09 s, and 0.28 s at worst in 106 calls.
+
+| Phase | How the limit is counted | Why the last were last | What stands in the way |
+|---|---|---|---|
+| Initialization; first step | The tasks' processor time, plus the new frames at 1,080 MB/s a machine: three threads at the best rate of anonymous first touch, which was 140 to 360 MB/s | Machines with stolen time. Not explained: the first step ended 6 s after the last frames. | The node spends 2 cores on 400 MB/s of frames, since fresh memory of these machines is slow. |
+| A later step | The tasks' mean compute time | One machine, node 243, computed 2.6 times as long as the median. | Each step waits for the slowest of 320, so 59% of the cores are idle. One task a core leaves the balancer nothing to move. |
+| Checkpoint | The 379 GB that it wrote, at the disks' rate | Not determined. The last three wrote 37 to 54 MB/s, as holders of other nodes' stripes. | The flush, the copies and the tunnel share three cores with the tasks. |
+| Alarm | The 307 GB that it wrote, at the disks' rate. Of 2 TB the model discards half, and the rest compresses 4 times. | Nodes 181 and 281 took a tenth more fragments than the median. Node 61 was short of processor time. | 3.5 s went to the end of the step. The flush ran at 0.68 of the disks' rate. |
+| Power-on | The timeout, which `--without` avoids | | 7 s for the lost nodes' leases, and 13 s to load the cut and probe the links without them |
+| Until full speed | The 245 GB of the cut's data, at the disks' rate, and two steps | A few hosts of moved tasks waited for pages. The worst, node 134, had half of its time stolen. | **867 of 950 tasks changed their host,** to replace the 6 that were lost. |
+| Output | The tasks' processor time for the digest | Task 0 alone collects and writes the output, in 20 s. | It is serial. |
+
+So alarm-to-safe is within twice its limit. The steps (2.6 times), the checkpoint (2.8) and the restore (23) are not. An early state compresses
+better than a developed one: with no compression and no discard, the alarm's limit would be 67 s.
+
+### What the restore found
+
+1. **The first power-on never finished a step.** The placement used speeds that had been measured during the checkpoint, and applied no page limits. It gave
+   41 hosts 5 to 12 tasks, or up to 25 GB each, and they paged until the power was cut after 6 minutes. Now a new set of hosts oversubscribes none while each task has a core.
+2. **In the second, the first step took 480 s.** Four hosts had fetched about 240,000 pages each as read copies, and then took their ownership
+   one page at a time, 400 a second. 8a0ecd38 moves those in bulk. In the third power-on that step took 186 s, and the next 32 s.
+3. Each host has a contiguous block of tasks, and the free cores were on the last hosts. So nearly every task moved, and each node's preload was wasted.
+   **This is the next thing to change:** only the tasks of lost hosts should move. The barrier tree and the order of reductions rely on contiguous blocks.
+
+`floe mpirun` could not start the model's MPI twin on more than 128 hosts. That is fixed, but the ratio to MPI on separate machines is still not measured.
+
+The power cuts killed every process and emptied the page caches, but dropped no unsynced write. No periodic checkpoint fell within the job.
+
+## Rehearsals on 16 machines
+
+85 GB on machines with 4 cores, and in the last column 102 GB on machines with 3. Each column had other machines, and is one run.
+
+| Seconds | 2f594e2b | a9c02f69 | With claims of zero pages, on machines with up to 60% stolen time |
+|---|---|---|---|
+| Initialization; first step | 16; 53 | 29; 74 | 22; 55 |
+| A later step | 3.4 | 1.7 | 9 to 45, throttled |
+| Checkpoint; what it cost the job | 15.6; 12.5 | 15.5; 23 | 23.9 |
+| Alarm to safe | 24.7 | 16.9 | 24.2 |
+| Power-on without one machine, until the first step | Over 240 | | 125 |
+
+| Finding | Change | Its gain |
+|---|---|---|
+| A freeze flushed the hosts' pages while it waited for their step. That stretched the step from 3.4 to 18 s, and wrote the time level that was about to be discarded: 3.25 GB a disk, where a checkpoint wrote 1.4. | Hosts do not flush early in the first tenth of the deadline. Rejected by reasoning: a deferral on all nodes, which delays plain clients' pages; and one by the predicted wait, which a slow first step inflates. | 1.2 GB a disk. The step still took 6.7 s, since one host was throttled. |
+| A sample of 0.8 s in a checkpoint lowered a node's rate to 44 MB/s, and its dirty limit below its working set. It then wrote back 150 MB/s, but its rate stayed, probably since its window was never full. Steps took 7 s, not 1.7. | A slowdown must last 3 s or until the writes end, and the throughput of 2 s is a lower bound. Waiting 3 s in every case failed an existing test, whose slow flush takes 2 s. | Unit tests only. With 2 TB no node was throttled, but the deadline was longer. |
+| During a rebuild the credit had half of the free space. On disks of the minimum size that throttled the job, its writeback filled the disks, and the rebuild stayed at 29%. The status advised a longer deadline. | The credit leaves a migration only the stored bytes, and the status names the space. | Not measured alone. The test's first version, with twice the data on disks half as fast, still saw the limits halve, for an unknown reason. |
+| Open MPI could not start on machines that share no /dev/shm. | See [MPI jobs](mpi-jobs.md). | The twin ran on 15 machines. |
+| One machine flushed only 18 to 40 MB/s, so the dirty bound rightly throttled it, and with it the job. | None. The bound counts on neither discards nor compression, so it asked for 8 times the real need. | |
+
+Wrong guess: the slow first step was all round trips. With claims ahead and the model's pages touched in address order, healthy machines allocated
+frames at 400 MB/s, not 73. The rest is the cost of their fresh memory.
