@@ -6,6 +6,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <deque>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/memory_shortage.h"
@@ -303,10 +304,13 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   }
 
   /// Returns a peer other than `target` with a direct control connection, or null. It avoids `tried_relays`, then
-  /// prefers the current relay of `target`, and otherwise chooses at random.
+  /// prefers the current relay of `target`, then that of another peer, and otherwise chooses at random. A connection
+  /// that a peer has dialed may be relayed too, so only those are known to be direct.
   const LinkPeer* choose_connected_peer(const LinkPeer& target, const std::vector<NodeId>& tried_relays) {
     std::vector<const LinkPeer*> relays;
+    std::set<NodeId> used_relays;
     for (const auto& [id, peer] : peers_) {
+      used_relays.insert(peer.shared.relay);
       const std::unique_ptr<Link>& link = peer.link_by_lane[static_cast<size_t>(Lane::kControl)];
       if (id != target.id && link && link->is_connected() && peer.shared.relay == NodeId::kNone) {
         relays.push_back(&peer.shared);
@@ -314,7 +318,8 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
     }
     std::ranges::shuffle(relays, random_);
     const auto get_cost = [&](const LinkPeer* relay) {
-      return std::pair(std::ranges::count(tried_relays, relay->id), relay->id != target.relay);
+      return std::tuple(std::ranges::count(tried_relays, relay->id), relay->id != target.relay,
+                        !used_relays.contains(relay->id));
     };
     return relays.empty() ? nullptr : std::ranges::min(relays, {}, get_cost);
   }
