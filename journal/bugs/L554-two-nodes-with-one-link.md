@@ -6,3 +6,10 @@ State: fixed
 - **Cause.** One reached only the former leader, and the other only the present one. Both answered the leader, so neither was dropped, but no single relay reached both.
 - **Fix.** Beside the relay of its hint, a link tries its own path to the leader followed by the leader's path to the peer: up to three relays.
 - **Test.** `test_writers_reach_only_the_former_and_the_present_leader` on 20 machines.
+
+Two more faults of a node with one link:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Seed 1794: after most controllers had rebooted, no leader formed in 240 s. | That node coordinated the formation, and made itself a controller. etcd's traffic is not relayed, so its member timed out in every attempt. | Such a timeout beside a relayed link counts as a local fault, so the node leads without being a controller (`sim/relayed_coordinator_test.cc`). |
+| `test_writer_reaches_only_one_other_node` failed once under load: the node reached 12 peers through its relay, but not the leader. | By its log and the code: it has no hint for the leader, and takes the relayed connections that it has accepted for direct ones, so it tried those at random. | It prefers a relay that works for another peer. No test forces that choice. |

@@ -174,10 +174,14 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   std::erase_if(faulty_nodes, [&](NodeId node) { return !replies.at(node).has_member_exited; });
   std::vector<NodeId> controllers = choose_working_controllers(record, voters, faulty_nodes);
   std::ranges::stable_partition(voters, [&](NodeId node) { return contains_node(controllers, node); });
+  // etcd's traffic is not relayed, so this node's member may reach no majority.
+  const bool has_relayed_link =
+      std::ranges::any_of(controllers, [this](NodeId node) { return network_.get_relay(node) != NodeId::kNone; });
   Result<ClusterRecord> formed =
       co_await ensembles_.form_ensemble(std::move(record), std::move(controllers)).as_result();
   // A promise to another node also stops the member.
-  if (!formed && has_own_disk && replica_.get_promised_term() == term && !ensembles_.is_any_member_running()) {
+  if (!formed && has_own_disk && replica_.get_promised_term() == term &&
+      (!ensembles_.is_any_member_running() || (has_relayed_link && formed.has_error(ErrorCode::kTimeout)))) {
     member_failure_time_ = clock_.now();
   }
   record = co_await std::move(formed);
