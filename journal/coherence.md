@@ -49,3 +49,51 @@ Three races came up on paper, all from the release being unacknowledged:
 
 Updating a mapped copy in place at the barrier would save both protection changes, but another thread of the task could
 read a stale page. It was rejected for that.
+
+## Tuning thresholds of the page protocol
+
+These details were moved here from `docs/internals/coherence.md`, which defines the terms.
+
+### Prefetches
+
+A scan with any constant stride prefetches copies or ownership (`run_predictor`, `stride_predictor`). So does a
+first read of short interleaved streams (`sweep_predictor`). An invalidation can overtake large grants on their own
+lanes, so a reader discards a prefetch that was invalidated meanwhile.
+
+Such pages, and a lost node's after a restore, may have the wrong owner. Once a writer has used 2 MiB that their owners had not,
+`unused_page_mover` requests up to 66 chunks ahead. Owners grant only unused pages, and the writer's node loads them.
+
+### Writing ahead
+
+| Writer | Gets | The compute pool prepares |
+|---|---|---|
+| A stream of 1 MiB or more (`write_extender`) | An eighth of its length, or all of it if an earlier stream went that way, up to 8 MiB a fault | The next 16 MiB of frames, or of copy-on-write images |
+| A pass that got half of the last two chunks (`first_access_predictor`) | The chunk's zero pages | The next 12 MiB of frames |
+| First writes that return to a chunk with 12 written pages (4 in a long burst), at over 2,500 a second (`chunk_filler`) | All zero pages of the chunk | Their frames |
+| A pass over discarded pages | Those that were writable, up to 10 MiB a fault | Zeros in the next 18 MiB |
+
+### Large nodes
+
+Whole-memory work runs in **slices** of 8,192 pages (`LocalPages::for_each_slice`), and yields the event loop every
+2 ms. So do faults. Scans visit packed runs, and a single slice completes in its call.
+
+| Work | How it runs | What waits for it |
+|---|---|---|
+| Write protection at a stop point | Up to 8 threads protect the kernel's entries in parallel, also those of one client. Slices then clear `is_writable`, and protect what remains. No write fault is resolved meanwhile. | The reply to the stop, and the capture |
+| Capture | Each slice takes the owner table and the directory of its chunks at one instant. It fails if the stop point ends first. | The reply to the capture |
+| A detach or a drop | Slices list, forget and release the pages. Each home has one hand-over message of at most a slice in flight. | The reply to each step |
+| A client's exit | The same background protection. Meanwhile other protections cover that client too. | The release of the client's locks |
+| A manifest, or another list of extents | On the compute pool | The step that uses it |
+| The end of a generation | The compute pool truncates the memfd, and another thread frees the page table. | The ownership check of the restore, and any lease |
+| The deletion of a region | The entries go at once, in whole groups that keep their counts, and the frames in slices. A new region at the same addresses frees the rest at once. | The reply to any stop |
+
+### Prediction
+
+| Part | What it does |
+|---|---|
+| `phase_sequence` | Finds a cycle of up to 512 intervals of one page, counted in barriers. |
+| `copy_patterns` | Tells a reader when to release each copy, and when to have it pushed again. |
+| `transfer_patterns` | Lets a task's first fault in a phase request the ownership of all pages that it will take in that phase. |
+| `PageMapping::map_runs` | Maps the pages of one message in one hand-off to the client's thread. |
+| `ipc/revocation_queue` | Has the task unmap its released copies, and protect its pushed pages, as it ends the phase. The node does whatever the task has not confirmed. |
+| `kept_frames`, `frame_view` | Keep up to 32 MiB of such frames for 5 s, mapped in the node. |

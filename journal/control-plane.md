@@ -53,3 +53,32 @@ and installing an entry, so its own timer empties the argument of that call.
 
 A dead home's directory could be rebuilt from the owner tables, which would let any node that only read be dropped. Its
 open transfers and untouched pages make that hard to get right, so only nodes that are no home are dropped.
+
+## The fields of the cluster record
+
+These details were moved here from `docs/internals/formats.md`, which defines the terms.
+
+### By subject
+
+| Fields | Contents |
+|---|---|
+| `term`, `version`, `formation_version`, `leader`, `controllers`, `ensemble_id`, `ensemble_slot` | The leader and its etcd ensemble |
+| `lineage_id`, `ancestry` | The creation and the formations that the record descends from |
+| `generation`, `epoch`, `mode`, `is_alarmed`, `is_power_freeze` | The generation, the last stop point, and whether and why the cluster is frozen |
+| `members`, `homes` | The nodes, with their process and disk ids, and the directory's homes |
+| `is_reassigning`, `next_homes`, `departing_nodes`, `dropping_nodes`, `reassignment_version`, `directory_epoch` | The open view change, which a new leader must finish, and the last reset of the directory |
+| `job_locations` | Each job's group, home, standby, hosts and idle hosts. A restore replaces them. |
+| `placement` | The store's placement map, which is validated before a node adopts the record |
+| `regions`, `next_region_page`, `region_version` | The live regions |
+| `cuts`, `last_cut_id`, `preparing_cut`, `base_cut`, `previous_base_cut` | The retained cuts, each with its kind, cause, time, pin, job summaries and root |
+| `groups` | The named groups |
+| `rollback_version`, `is_rolling_back`, `paused_cut`, `requested_cut` | The last or the open rollback of the group by itself |
+| `deleted_regions` | The regions that only the base cut still holds. No other group may take their names or pages. |
+| `alarm_version`, `omitted_groups` | The open alarm, and the groups that its last cut left out |
+| `flush_sample` | The real and the predicted time of the last large cut, for `expected_freeze_seconds` |
+| `plain_write_epoch`, `plain_writer`, `job_writes` | The writes since the last cut that an automatic rollback could not recompute |
+| `change_epoch` of a member, `published_roots`, `obsolete_root_count`, `published_nodes` | Which nodes have unsaved writes, the manifests that were published since the last cut, and which of those apply to the group |
+| `node_timeout_seconds` | The limit of the leases of this generation, whichever node leads it |
+| `exports` | The roots of the images that are being exported |
+| `ups_histories` | How drained each UPS is that reports no runtime or charge, and whether its forced shutdown has expired |
+| `revocation_list` | The newest certificate revocation list |

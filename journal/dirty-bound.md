@@ -153,3 +153,94 @@ step 8, and still covers a slow step that recurs. The ratio on 256 nodes fell fr
 - The forecast of further credit, the straggler delay and the choice among relays have benchmarks but no test of their own.
 - The limits do not prevent the worst sharing, one node at its link's limit while all others hold some credit. It takes
   up to 80% of the deadline with no fault, and the prediction models it.
+
+## Tuning thresholds of dirty credit
+
+These details were moved here from `docs/internals/dirty-credit.md`, which defines the terms.
+
+### Limits
+
+Credit enforces the dirty bound. A page takes one page of credit before it becomes writable or is requested for
+writing, and returns it when its stripe is synced. A node measures its working set as its dirty pages plus those that it wrote
+back for lack of credit. It forgets the latter after 5 s with no such writeback.
+
+| Quantity | Rule |
+|---|---|
+| Flush time | 36% of the deadline, and at most 56 s in a systemd scope, which a shutdown kills after 90 s. It does not depend on the steps of jobs, since less credit would lengthen them. |
+| While a freeze waits for jobs | Also at most half of its remaining time, and 74% of the time until its margin, with no hysteresis. So writers slow down, and the freeze ends its wait by the pages that are dirty, not by a forecast. |
+| A node's limit | At most its drain rate times the flush time, less its manifest, and at most 7/8 of `memory`. At least 64 pages while the disks have room. |
+| The sum of the limits | At most what all disks and links store in the flush time, parity included, and what the disks have room for. A disk takes at most one fragment of a stripe, so a fast disk counts only as far as the rest of its holder set keeps up. A holder counts at the lesser of its disk's and its link's rate. The total rate counts up to twice that without the two fastest holders of each set. |
+| Room | Disks of unequal size fill at equal rates, and stripes get narrower as disks become full. A holder set has room while three of its disks do. |
+| Hysteresis | A limit follows a rate once that has risen by a fifth or fallen by a sixth, or risen by 3% while writers stall. The node logs each change. |
+
+The limits assume that the flush has the disks and links to itself. So from the stop point of a freeze until its end, a read of a page
+that its node does not have in memory waits, and disks serve no reads. A retry of a failed alarm pauses reads for
+only half of its time.
+
+Grants that are already queued cannot be recalled, so their queues are bounded (`coherence/protocol/grant_window`). While an owner's grants
+fill 200 ms of its link, and at least 1 MiB, each further one has a single page, and pauses its reader's prefetches. So does a grant that
+takes over 500 ms. A node prefetches at most what its own link carries in 500 ms.
+
+### Measuring the rates
+
+Each disk is probed at start-up, and each link at a restore. After that every batch and stripe updates the rates. A link's rate falls
+by over a quarter only after 3 s of slow stripes or with the last of them, and is never below the throughput of the last 2 s. Reads
+do not lower a disk's rate, since a freeze pauses them, and compaction pauses on a disk that a freeze writes to.
+
+The first link probes run on all nodes at once, so they give the rate for when all nodes write. A node may be faster alone.
+So once it has 1 s of dirty pages, or half of its highest limit, it probes again, at intervals that double from 1 s, until stripes
+have measured its link. These probes store nothing and can only raise the rate. If over a third of the nodes qualify, all probe
+at once, which also raises the rate for when all write.
+
+A node that holds no fragments and writes stripes narrower than 8+2 divides the probed rate by the copies of a page, until stripes have
+measured it.
+
+Those probes are short, so they miss a shared bottleneck such as a rack's uplink. A **verification** finds it: several nodes at once
+send 500 ms of the rate that their limits assume, to all holders of their sets. A node that twice attains under 65% of it takes the
+result as its rate, which then only a verification or stripes can raise. The same holds for a node that is twice as fast alone.
+All nodes probe and verify at a restore, and 1 s after a `network_rate` has risen. Those that have had many
+dirty pages repeat it at intervals that double, and whenever the limit of one has grown by half. While a node is throttled, those
+with a lowered rate try every 5 s to raise it.
+
+### Moving credit
+
+The leader grants credit in its heartbeats (`leader/capacity/credit_granter`). It first covers 13/12 of each node's working set, the smallest
+first. Nodes that use half of their credit share the rest, up to their own limits, and the other nodes keep what is left. Credit is
+granted to another node only after the previous one has confirmed that it gave it up.
+
+| Event | The node |
+|---|---|
+| Its dirty pages reach half of its limit, or 15/16 | Asks for more, and the leader sends three heartbeats at once. It writes nothing back until the answer, or for 500 ms. |
+| They pass 15/16 of its limit | Writes back cold pages, then the least recently dirtied ones. If those are rewritten it chooses at random, so that a small excess costs few writes. |
+| A writer stalls | Writes back at full speed, and returns the credit of each stripe in steps of 4 ms. |
+| Its credit moves to another node | Lowers its limit by half a page for each page written back, so its writers continue at half speed. |
+| A disk or link slows | Lowers its limit at once. Writers stall until the excess is written back. |
+| No heartbeat arrives | Keeps its limit, within the disk space that it was granted. |
+
+### Copy-on-write
+
+A thread that rewrites long runs, or faults in rapid succession, regains write access 2 MiB at a time, while other threads copy the
+next 12 MiB on each side.
+
+### Cold writeback
+
+A node writes cold pages back only while all of these hold:
+
+| Condition | Reason |
+|---|---|
+| A quarter of its dirty pages, and at least 32 or all, are cold | Finding them write-protects the others too. Until then the node protects a sample of about 16 pages in 30 s. |
+| It has under 8,000 write faults a second | Further faults would slow such writers most. |
+| No cut, migration or stalled writer needs the disks, and over a quarter of their space is free for writers | The page may be rewritten before the next cut. |
+
+### The predicted freeze time
+
+| Term | Estimate |
+|---|---|
+| Step boundary | The longest recent step, less the elapsed part of the current step unless that could be about to end. From the eighth step on, the first half of a job's steps is forgotten whenever their number doubles. |
+| Flush | The slowest node's bytes, at its measured rate and an equal share of the disks' measured rate. Disks that become full drop out. Disks that stalled writers keep busy are one batch, 100 ms, ahead. |
+| Pipeline | Three stripe times, unless writeback already runs at full speed |
+| Protocol | Three measured commit times, and 40 ms for the command |
+| Margin | A fifth of the flush, the pipeline and the commits |
+
+A node's bytes are its dirty pages, those in flight, its manifest, and what its active writers add before they are stopped. A stalled
+writer is assumed to take all free credit, and all that the next heartbeats would grant.

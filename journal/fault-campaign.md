@@ -149,3 +149,56 @@ The whole matrix on 6700c20 (seed 4) ran 98 rounds and 12.7 million operations i
 Eleven of its twelve campaigns passed. The other had one `missed-deadline`: a freeze with a deadline of 0.5 s reported 0.40 s, but its
 process took 2.9 s, while the six clusters of 16 nodes were starting. The campaign's own process was starved too: its partition of at
 most 2 s lasted 7.4 s. The limit is unchanged, so the matrix needs an otherwise idle machine.
+
+## The parameters and requirements of each scenario
+
+These details were moved here from `docs/internals/fault-campaign.md`, which defines the terms.
+
+### Load
+
+It prints `PASSED`, or each violation and the directory that keeps the history and the nodes' logs. A seed repeats the
+faults and their parameters, but not the timing. `tests/campaign/test_campaign.py` runs a short campaign in CI,
+of the scenarios up to `reader-loss`, and of `alarm`, `alarm-laptop` and `stencil`.
+
+In `stencil` and the `alarm` scenarios that job has 12 tasks with neighbours. It checks every byte that it reads, discards pages
+in its steps and in a cut callback, and writes zero, numeric, repetitive and random pages, for each of the store's encodings.
+Its load is uneven and shifts, so with `--cores-per-node 1` its tasks keep moving.
+
+### Scenarios
+
+| Scenario | Fault | Also required |
+|---|---|---|
+| `freeze`, `restore` | Checkpoints, freezes, exports of their cuts, thaws, repeated restores | A frozen space serves reads |
+| `detach` | Nodes are detached, killed and wiped; the same or new ids join | No rollback, no missing fragment |
+| `power-cut`, `power-cut-disk-loss` | Every process is killed; in the second, disks return empty or old | |
+| `short-pause`, `short-partition` | SIGSTOP, with or without the clients; dropped packets, one way or both | No rollback |
+| `long-pause`, `long-partition` | The same, for longer than `--node-timeout` | No operator restore |
+| `fencing` | `floe restore --without` a paused or partitioned node, whose clients then continue | |
+| `kill`, `kill-process`, `kill-disk-loss` | The machine, or only the node process, is killed; it restarts with the same, an old or an empty disk | |
+| `interrupted-restore`, `interrupted-detach` | Machines are killed during the command | |
+| `rollback` | Machines are killed while only a job writes | The job finishes with no operator restore |
+| `reader-loss` | A read-only battery node is paused with its clients beyond the timeout | Writers continue, with no rollback |
+| `quorum-outage` | A majority of the controllers is paused or partitioned beyond the timeout while regions are created and deleted. Sometimes one more node is killed afterwards. | No operator restore before that kill |
+| `quorum-kill` | A majority of the controllers is killed while regions change, and restarts with its disks | |
+| `drop` | A node that has only read since the last cut, often the leader, is killed, paused or partitioned | Writers continue, with no rollback |
+| `silent-detach` | A paused reader or writer is detached, and then resumed | A reader is detached, and stays so |
+| `leader-change` | The leader is paused or partitioned during the detach of a node with a task | The detach and the job finish |
+| `late-power-on` | After a power cut each node starts by itself, up to four of them late, with empty disks or ones from an earlier round | No operator action |
+| `shutdown` | SIGTERM for one node or for all; then a disk is wiped | No write is lost |
+| `pinned-restore` | `floe restore --cut` or `floe up --cut` of a cut that was pinned many faults ago; sometimes a node is then killed | No region from after the cut |
+| `alarm` | The status says `PROTECTED`. Within 0.3 s of a UPS outage or `floe freeze --alarm`, nodes that have only read, often with the leader, are killed, paused or partitioned. Then the mains returns, or the power is cut and their disks may be wiped. | A completed freeze within 60 s, and no interrupted job |
+| `alarm-staggered` | The same, up to 6 s before the alarm. Within 8 s that node returns, or a second one fails. | The same |
+| `alarm-broken-link`, `alarm-laptop` | The same, with the link between two writers, or with a battery node 2 s after its last write | The same |
+| `alarm-reboot`, `alarm-detach` | As `alarm`, with readers that restart within 8 s, or a writer that is detached and killed | As `alarm` |
+| `alarm-disk` | Up to 15 s before the alarm, one disk fails its syncs, hangs in them, or is full. Preloaded libraries do that, so etcd is not affected. | As `alarm` |
+| `alarm-writer-loss` | Writers are silent for the first 15 s of an outage, or until the power is cut | A completed freeze if they return |
+| `cold-writer-loss` | The only writer is killed once its cold pages are written back. The node timeout and an alarm follow. | |
+| `cold-holder-loss` | As `alarm`, once the only writer's cold pages are written back | As `alarm` |
+| `stencil` | As tasks begin to move: a restore, a freeze and a power cut, `floe pause`, or the detach, kill, pause or partition of a host | No operator restore, unless a killed host's plain clients wrote |
+
+### Groups
+
+`tests/bindings/test_group_faults.py` is a smaller campaign with three plain clients and two jobs, each in its own group. Its faults are
+a group's restore, the death of a client's node or of a job's host, a power cut with or without a freeze, and the death of the leader or a power cut
+during a restore. After each, exactly the affected groups must be at their own last cuts, and the others must keep their processes and writes.
+`FLOE_GROUP_SEEDS="1 2 3"` selects the seeds.

@@ -70,3 +70,51 @@ The suite caught four: the output flush before an arrival, the repeated arrival,
 finished-step flag. Two needed a link blocked at one moment, and now have scripted tests: the overtaken yield request and
 the report that both homes receive. No test fails without the seventh, which keeps a host from acting on a yield
 request before its round's release arrives.
+
+## Tuning thresholds and details of running jobs
+
+These details were moved here from `docs/internals/jobs.md`, which defines the terms.
+
+### Synchronization
+
+| Wait | On one node | Between nodes |
+|---|---|---|
+| Neighbours | The task reads their positions. | The node sends the positions together with the predicted pages (`jobs/host/neighbor_links`). It waits up to 100 ms for all tasks that border the same node, so that they share one message. |
+| Barrier, allreduce | The last task to arrive reduces the values and releases the others. | The last task wakes the node, which reports to the home through a tree. Up to 6 hosts instead send each other their parts of a collective. A job that moves no pages uses channels. |
+
+A job with neighbours, or with all its tasks on one node, begins steps without its home, up to a **step limit**
+(`jobs/home/job_steps`). The hosts report their positions at most 40 times a second, and the home keeps the limit ahead. To stop the
+job, the home sets the limit to 0, learns from each host which steps have begun, and sets the limit to the next step.
+
+### Channels
+
+A **channel** (`sync/channel_memory`) is a pair of byte streams between two tasks, for one assignment. The node creates them on demand,
+separately for `sync/halo_exchange` and `sync/direct_collective`.
+
+A byte stays in the sender's ring until it is acknowledged, and both remote paths carry its offset. The receiver asks for forwarding while it has no socket or
+has waited 100 ms, and withdraws that when the socket catches up. So a broken socket loses nothing. The answer has the peer's progress, which shows a mismatch or a cycle (`sync/cycle_detector`).
+
+A direct collective reduces to one task on each host, and those tasks exchange their parts by recursive doubling. If a task has left the step, the calls differ, or
+the job moves pages between nodes, a flag reaches all tasks, and they repeat the collective through the nodes. A task that exchanges also sends the end of each
+step over its sockets, unless its node has pages to send with that signal.
+
+### Load balancing
+
+The home measures each task's compute time, without its waits for other tasks, in windows of 0.5 to 2 s and at least two steps.
+It plans the blocks that give the shortest step. In each following window it adds up the time that this plan would have saved,
+beyond 4% of a step. The tasks move once that sum exceeds the time of a move and a margin for noise (`jobs/placement/job_placer`).
+
+One placement cannot distinguish a slow node from heavy tasks, but the measurements after a move can. A move that gains nothing
+triples the threshold for the next.
+
+### Moves
+
+The pages on which a moved task has faulted stream from its old node's memory (`coherence/traffic/page_streamer`). The new node becomes
+the owner of those that the task wrote or that no remaining task uses, and gets read copies of the others. A stream to a new host
+waits until its processes have started, unless the old node is leaving. The home withholds the next
+step until each old node, and then each new one, reports that its stream is nearly done. Until then the dirty pages, which go first, wait for
+credit as a writer does. A leaving node withholds its other batches during its flush. It then delegates them, like any batch that has
+failed, to the new node, which fetches copies of those pages from wherever they are.
+
+A new job is created at the node that its name hashes to, and moves before it is acknowledged. A job also moves off a node that is leaving, is about to suspend, or has no
+task of it left, whose last one waits for that. A **hand-over** (`jobs/home/job_hand_over`) works in mid-step:

@@ -53,3 +53,15 @@ A node listened on the first address of its name, and dialed the first of a peer
 differed, and the cluster never formed (H391). A node now listens on every address of its name that the machine has. A failed dial moves on to the
 peer's next address, and a connection from the peer selects its source. That choice is shared by all lanes, by relays and by etcd. Dialing all addresses
 at once would save 2 s for each one that drops packets, once, but would multiply the dials to dead peers.
+
+## The thresholds of the page lanes
+
+These details were moved here from `docs/internals/architecture.md`, which defines the terms.
+
+### Lanes
+
+| Lane | Carries | Scheduling |
+|---|---|---|
+| control | The page protocol, barriers and the control plane | Waits for at most one small record of another lane |
+| even pages, odd pages | Prefetched grants of 16 pages or more, to a node that has no copy of them, alternating every 512 KiB | The same priority, but worker threads encrypt them |
+| bulk | Stripes, fragments, and other large transfers | The bandwidth that the others leave |

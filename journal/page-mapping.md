@@ -90,3 +90,15 @@ Under `vm.overcommit_memory=2` each frame is charged when it is allocated, and a
 Reserving the node's memory limit in advance would cover the frames but not its heap or etcd's, so the node refuses to
 start. If the kernel refuses a frame all the same, as after a later change of the setting, the node waits and retries. It
 then counts as paused, and keeps its dirty pages. So it does for [most heap allocations](bugs/K36-refused-heap-allocation.md).
+
+## Timeouts of a blocked client
+
+These details were moved here from `docs/internals/architecture.md`, which defines the terms.
+
+### Page table changes
+
+An application that waits for a file server in `mmap` or `munmap` holds a kernel lock that changes of its page table need. The node
+therefore makes those on one thread for each client. It waits for a short call for at most 200 ms, and gives up on a
+background call that makes no progress for 1 s. After that it withdraws the client's access by
+replacing the frames in the memfd, which costs the event loop a copy of them. The client's faults, and other clients' accesses to
+pages that were being mapped for it, wait until the lock is free. So does the exit of the node's process.
