@@ -174,3 +174,43 @@ The old and the new runs were not alternated: one attempt with the old code had 
 - With 256 nearly full disks, 30 hot writers filled some holder sets completely and left others half empty. A single full
   holder then refuses a detach that the total space would admit, and the credit, which counts the median disk's free
   space, becomes very small. Admission by holder set, and writers that spread further, would help.
+
+## Details moved from docs/detach.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### With other operations
+
+| During a detach | Result |
+|---|---|
+| Another detach | Both proceed. The one with the earlier deadline has priority. |
+| A rebuild of lost disks | The detach has priority. |
+| Exports and snapshots | Each node serves one of their reads at a time. |
+| A freeze | The freeze has priority. A detach can also start and finish while frozen, unless the freeze stopped the node's tasks in mid-step or a node has restarted since. |
+| A checkpoint | The reassignment waits for it. For a battery node, or near the detach's deadline, the checkpoint is restarted afterwards instead. |
+| A battery node that owns no page is silent | It may have read copies, so the reassignment waits until it answers or its [lease](../docs/guarantees.md#leases) ends. It is then dropped. |
+| Any other node is silent | Only the fragments of other holder sets move until it answers or is dropped, since it is the home of some pages. Once the detach has less than `node_timeout` left, that drop needs only the end of its lease. |
+| The leaving node is silent, or was dropped earlier | If it can be [dropped](../docs/guarantees.md#dropping-a-node), it is `detached` once its fragments are rebuilt, and stays so if it returns. |
+| The leader changes, or a node fails during the reassignment | The detach continues, without that node if it can be [dropped](../docs/guarantees.md#dropping-a-node). Page faults wait until then. |
+
+### SIGTERM
+
+SIGTERM to a node or its process group does not reach its tasks, but the end of a login session signals every process.
+A task's process that has loaded libfloe, and has no handler of its own, ignores SIGTERM and SIGHUP if its node got SIGTERM too. A resumed or
+`--restartable` task that the signal ends before `floe_run_task` is started again. If the signal ends a filter, as in `model | tee log`, the
+task's further output goes to `floe logs` unfiltered, after a notice. etcd does not ignore SIGTERM: if the
+signal reaches the etcd members of most controllers, the freeze waits about 10 s for new ones.
+
+| Situation | Before it exits |
+|---|---|
+| At most half of the mains nodes are exiting, and three others answer | It detaches, once no other node has got the signal for 0.3 s. So does a battery node, if two mains nodes remain. |
+| More than half are exiting, or a freeze is running | The cluster freezes, and the next power-on continues from that cut. |
+| Fewer than three mains nodes would remain | The cluster freezes until the node has restarted, since a detach would lower the redundancy of the cuts or move them to laptops. |
+| The detach is refused, or takes half of the deadline | The cluster freezes. To continue, start the node again and run `floe thaw`. |
+| The cluster is frozen or restoring | Nothing |
+
+### Adding nodes
+
+A new node takes a share of the directory, of new stripes, and of the tasks of jobs that were started without `--on`. A battery node
+takes a share of the first two only beside fewer than three mains nodes, and of the tasks only if there is none. Data that was stored by only one or two nodes is rewritten
+with more parity.

@@ -244,3 +244,18 @@ A node writes cold pages back only while all of these hold:
 
 A node's bytes are its dirty pages, those in flight, its manifest, and what its active writers add before they are stopped. A stalled
 writer is assumed to take all free credit, and all that the next heartbeats would grant.
+
+## Details moved from docs/dirty-bound.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### In `floe status`
+
+`dirty_peak_bytes`: It restarts from `dirty_bytes` when the limit falls below it, unless there was an overrun.
+
+### Nodes that share a machine
+
+Nodes on one file system or one physical disk divide its probed rate among their limits, until about a second of writeback has measured them together or
+`disk_rate` is set. Other sharing, of a virtual machine's host or of processors that limit the links, shows only in a flush. Until then the limits
+and the prediction are too optimistic, so give a local cluster that must meet a real
+deadline a `--disk-rate` and a `--network-rate`.

@@ -89,3 +89,32 @@ only for their names. It was deleted before it ran, once each ensemble issued it
 - If a majority of the controllers reboots, the formation marks every node as changed, so the freeze fails although no write was lost.
   The simulator does not draw that fault.
 - A node that has just adopted a job as its home counts as changed, even once a task host has the replica.
+
+## Details moved from docs/outages.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### Racks
+
+The five controllers are spread as evenly as possible over the [racks](../docs/installation.md#the-host-file), and only a largest rack gets
+three. Among the mains nodes without a `rack`, any consecutive ids count as a rack, up to an eighth of the cluster. They have at most two
+controllers, and at most two fragments of a stripe. To keep that after a join or a detach, Floe may have to move most fragments. It starts once no
+disk of that set could become more than 90% full, which can need disks that are only a third full. The cut before the last expires to make that room. The status is `UNPROTECTED` until it has finished.
+
+### Host names and broken links
+
+A node resolves each member's name when it learns of it, and a UPS server's name at its first query. It uses that address until a
+lookup in the background returns another. etcd uses the addresses that the leader resolved, so a name must resolve to the same
+address on every other machine.
+
+If a node cannot connect to another for 2 s, it also connects through a third, and logs `is reachable only through`. The relay
+authenticates the sender and forwards the TCP stream, so TLS stays end to end. A node tries up to five relays, 0.5 s apart, before it backs off.
+The third follows the leader's own paths to both nodes, so one working link keeps a node in the cluster.
+The direct connection is retried every 10 s.
+A node that the leader cannot reach, but another node can, is neither lost nor dropped for 9 s, whatever its lease and `node_timeout`.
+A path that drops only large packets, as with unequal MTUs, counts as broken: a handshake sends 9 KiB in each direction.
+
+### Faults during an outage
+
+- A disk hangs, in a cluster of four or more nodes: Writes to the other disks.: 2 to 6 s
+- A disk fails or hangs, in a cluster of two or three nodes: Saves the cut on the other disks, with less redundancy.: 1 s, or 9 s for a hang. For the only controller's disk, see the next row.

@@ -79,3 +79,28 @@ speed of 16, where it predicted 0.63, and 12 tasks at 0.86 to 0.92, against 0.75
 
 A window that overlaps a flush or a reload still enters the estimates, since the home knows of neither. One such window put 25 GB on machines of 12 GiB after a restore. So
 without valid page limits, a spread gives a host at most one task beyond its share. With them it does not, since that would undo a balanced placement at each detach.
+
+## Details moved from docs/placement.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### When tasks are placed
+
+| Event | Placement |
+|---|---|
+| A job starts | In proportion to the nodes' cores. Free cores come first, and ties go to the node with the fewest tasks of other jobs. Each node of `--on` gets one task before any gets two. |
+| A node detaches, or is absent from a restore | The same. With more tasks than cores, it is weighted by measured speed and work, as far as memory allows. Boundaries shift minimally. |
+| A node joins | The same, for a job that was started without `--on`. |
+| A resume or a power-on with the same nodes | Unchanged |
+| The load is uneven | The boundaries shift, unless the job was started with `--no-balance`, or `--on` names a node for each task. |
+
+### Moves
+
+Meanwhile the pages that a moved task uses stream from its old node's memory. The job also waits for them, until the rest would take under a
+twentieth of the deadline, so that an alarm finds it at a boundary. A leaving node streams for at most a third of the
+deadline, or of the time left for its detach. The new nodes then fetch the rest by themselves.
+
+### Cores
+
+If a share lies in one NUMA node, the pages that only that task maps are migrated there: 0.5 s after the shares have
+changed, and then at doubling intervals of up to 10 minutes.

@@ -48,3 +48,41 @@ had this cause is an inference. The script uses one CPU.
 ## Open
 lintian reports `no-copyright-file` and `malformed-contact`: the project has neither a licence nor a maintainer's address.
 `floe demo` did not get a result on an emulated machine, so the script does not run it.
+
+## Details moved from docs/installation.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### Installing on real machines
+
+| Every machine needs | Note |
+|---|---|
+| Linux 6.6 or later, or a backport of its userfaultfd | Debian 12's default kernel is older: install `linux-image-6.12-amd64`. |
+| etcd 3.4.16 or later | The package depends on it. |
+| TCP ports 7400 to 7404 open to the other machines | A node listens on every address of its name. If its switch port drops packets of the interface's MTU, it counts as unreachable. |
+| File descriptors: about 3 for each client, each other node and each [channel](../docs/internals/jobs.md#channels) between tasks | A node raises its limit to `ulimit -Hn`. It keeps a quarter, at most 4,096, for itself, and refuses further clients. |
+| A local disk with ext4 or XFS | A disk directory in memory, or on a network or FUSE file system, also below an overlay, a loop device, LVM, Btrfs or ZFS, counts as a lost disk and makes the status `UNPROTECTED`. So does one that is moved, hidden by a mount or emptied while its node runs. |
+| `vm.overcommit_memory` set to 0 or 1 | With 2, any process could make the node run out of memory, so it refuses to start. |
+| A writable /dev/shm | A node tells its tasks of a shutdown through it, and MPI ranks write their restart files there. |
+| The jobs' programs and working directories at the same paths | Usually on a network file system |
+
+### The host file
+
+Nodes are numbered from 0 in this order. Comments, blank lines and any line ending are accepted, as is Open MPI's
+`slots=N`, which is ignored. A duplicate, a malformed entry, or a port below 1024 (MPICH's `HOST:SLOTS`) is an error that
+names its line. A line that looks like a title or column headings, such as `Workstations`, is refused; if it is a machine,
+add its port or write `rack=NAME`. The file may have at most 1 MiB.
+
+Each stripe lies within one set of about 16 nodes, and a set has at most two nodes of a rack if there are enough sets. A cut
+therefore survives the loss of a whole rack of up to an eighth of the nodes. After a join or a detach, that holds for older data once
+its fragments have been moved. A cluster of up to 23 nodes is one set, where racks change nothing. Nodes with failed or excluded
+disks count too, as long as each set keeps ten disks. Otherwise the status is `UNPROTECTED`, and names the rack.
+
+### Adding and removing a machine
+
+The seeds are all founders and invited machines,
+except revoked ones and those that a node on this machine reports as detached.
+
+A node that is off gets the list when it returns. An etcd member checks the list at each new connection.
+
+If a second machine starts with the id of a running node, the others log `refusing a second node` until the first stops answering.

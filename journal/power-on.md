@@ -33,3 +33,19 @@ Each case has a test in tests/test_ups_signals.py, tests/test_power_on.py or tes
 - **etcd versions.** `etcd FLAGS --version` tests the flags themselves, so no table of versions is needed. 3.4.9 lacks
   `--unsafe-no-fsync`, and 3.4.16 has it. Go's `x509.ParseRevocationList` refuses Floe's list in PEM and accepts it in DER.
   No etcd 3.5 or 3.6 was run.
+
+## Details moved from docs/configuration.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### Keys
+
+- `address`: required: `HOST:PORT`. The node listens on ports `PORT` to `PORT+4` of `HOST`, and connects from `HOST`. If `HOST` is a name that resolves to a loopback address, as Debian's `127.0.1.1` does, it listens on all addresses. Its etcd member connects from the address that the kernel picks.
+
+### The seeds file
+
+Each node also keeps the present members in `members.json`, beside its configuration file and so outside its data disk, and
+contacts them too. It therefore finds the cluster with an empty disk, even after all its configured seeds have left. A configured
+address takes precedence. The file also names the last record that the data disk stored, by which a power-on recognizes an old or
+unmounted disk. It contains its own inode number and birth time, and the machine id, by which the node recognizes
+[a copy](../docs/guarantees.md#power-on). The node's account must be able to write that directory.

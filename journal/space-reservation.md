@@ -43,3 +43,27 @@ proportional share of the room, and the idle nodes held 44% of it. The credit is
 A stall can be ended, and a deleted cut cannot be brought back. So a restart cut expires with the previous cut only if its job had
 completed no step. Others expire only after writers have been blocked for 3 s with nothing else to free, and the last one never does:
 the status names it instead.
+
+## Details moved from docs/capacity.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### Disk space
+
+Nodes whose disks share a file system or a ZFS pool divide its free space equally. The space below a sparse loop device, and the enforced quotas of the account, its group and
+a Btrfs subvolume count too. Btrfs returns freed space to its quota up to 30 s late. A thin LVM or virtual volume, or a subvolume under a parent qgroup's limit, reports space that it may lack, so
+set `disk_size` on it. On thin LVM the status is `UNPROTECTED` until you do. Floe leaves 128 MiB of a file system free for each etcd member
+that a power-on may start there, unless the file system has under 160 MiB for each. Of a quota it leaves up to 16 MiB for each. Only a cut whose space another program has taken uses
+that room. With fewer than 64 free inodes, a file system counts as full.
+
+| If the space is taken by | Writes | Freezes |
+|---|---|---|
+| Pinned cuts, the last restart cut or an export | Stall, and `floe_write` times out. `floe status` names what holds the space. | Complete |
+| Another program on the same file system | Stall | Delete the cut before the last. If the dirty pages still do not fit, the status says `UNPROTECTED`. A freeze then uses the disks that have room, with less redundancy. If those do not suffice, it fails with `no disk space is left on node N`. |
+
+In both cases the last cut and the pinned cuts are safe, and the cluster continues by itself once there is space. On a full file
+system a controller frees a 2 MiB reserve for etcd. If that is taken too, the cluster has no leader until there is space again.
+
+A disk with under half the capacity of the largest gets no fragments if it would block a rebuild, or leave the regions no room
+after a join or a loss, and if the other disks suffice. If only one or two remain, the status says `UNPROTECTED` and names the node.
+Add a node or enlarge that disk, and Floe uses it again by itself.

@@ -74,3 +74,39 @@ The wrong guess was that an `mmap` for each call would be cheap. Its page faults
 - The search for `io_uring_enter` finds a constant near a system call instruction. It skips libraries with over 16 MiB of code.
 - Drivers pin memory through `ioctl` calls of their own, which nothing inspects.
 - The AArch64 code compiles with a GCC 12 cross compiler, but has not been linked or run.
+
+## Details moved from docs/system-calls.md
+
+The manual keeps the rules. These are their edge cases and mechanisms, under the headings that they had there.
+
+### Locks in a region
+
+- Recursive and error-checking mutexes and read-write locks identify their owner by a thread id, which is unique on one machine only.
+  libfloe adds the machine in the calls of each program or library that opens a region or calls a `pthread_*attr_setpshared` function.
+  Load it before a call of `floe_connect` or `floe_open_region`, and take such a lock in no other library.
+
+- Without kernel-mode faults, glibc aborts if the lock's page leaves just as a wait begins. libfloe prevents that in a program or
+  library that opens a region and calls either `sem_init` or a `pthread_*attr_setpshared` function. Such a program's waits
+  raise SIGSYS, which libfloe keeps unblocked. A signal handler or a timer's `SIGEV_THREAD` function may post, but must not wait.
+- The same applies to a program that opens a region and can wait for any lock, while it is not dumpable, as after `setuid`, or
+  has the `/proc` of another PID namespace.
+- In any other program a signal ends the waits. Rarely it arrives just after one, and a call such as `poll` or `nanosleep` then fails
+  with `EINTR`. If access to the space ends just as a wait begins, the program gets SIGABRT instead of SIGBUS.
+
+### What Floe cannot refuse
+
+Code that enters the kernel without the C library, as Go and liburing do, is covered only where the
+[seccomp filter](../docs/system-calls.md#effects-on-the-process) is installed. Of its vectored calls, only the reads that libfloe finds are covered. Load such a library before a call of
+`floe_connect` or `floe_open_region`, which extend the filter to it. libfloe does not search libraries with over 16 MiB of code for
+calls. It finds only io_uring's in Go programs, and one with a computed number only in code that opens a region.
+Otherwise, start the program with `setpriv --no-new-privs`.
+
+### Effects on the process
+
+libfloe sets `no_new_privs` only in a program that
+  contains such a call, as liburing does, that opens a region in code with what looks like a system call
+  instruction, or whose [lock waits](../docs/system-calls.md#locks-in-a-region) raise SIGSYS.
+  Its children then gain nothing from setuid bits.
+
+For a few glibc functions, such as `open`, a breakpoint that is set before libfloe loads turns off that
+  function's redirection, and libfloe says so.
