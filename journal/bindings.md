@@ -47,3 +47,46 @@ not modification times, since nodes may each have their own copy.
 A job that waits is `paused` with a reason, which needs no new state in the JSON, and holds no process, so cuts and detaches
 treat it as any paused job. Only the node that failed is polled, so that the state does not alternate. Known gap: a file
 that is replaced between the check and the launch is not noticed.
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### `floe_checkpoint` in a task
+
+Inside and after `floe_run_task` it returns `FLOE_INVALID_ARGUMENT`, and before that it times out.
+
+### Opening and deleting regions
+
+Opening and deleting retry for 10 s while the
+controllers are unavailable. A deletion waits until every silent node has returned or been dropped, for at least twice
+`node_timeout`. In a frozen cluster, creating and deleting wait for the thaw. A call takes effect at most once. If its
+node loses the leader meanwhile, it can return `FLOE_UNAVAILABLE` although it took effect.
+
+### Parts of snapshots
+
+A part of a snapshot is contiguous. In the other order it may not split a dimension, and is
+refused if its shape also fits without reversing, as (8, 8) does in (10, 8, 8). Read such a part in the recorded order.
+
+### Calls that change the mapping
+
+| Call on any part of the space | Result |
+|---|---|
+| `mprotect`, `mbind`, `msync`, and `madvise` with advice not listed below | Works. `MADV_DONTNEED` keeps the contents, as for any shared mapping, `MADV_HUGEPAGE` has no effect, and `msync` saves no cut. |
+| `mlock`, `mlock2`, `mlockall` | Works, but the node still takes pages away. `mlockall` needs `ulimit -l unlimited`. |
+| `MADV_POPULATE_READ`, `MADV_POPULATE_WRITE`, and the populating that `mlock` does | Needs access to `/dev/userfaultfd`. Otherwise it can fail with EFAULT or ENOMEM. |
+| `munmap` | This process's accesses to the range raise SIGSEGV until it connects again. The region is unchanged. |
+| `MADV_REMOVE` | EINVAL. Use `floe_discard`. |
+| `MADV_DOFORK`, `MADV_COLLAPSE`, `MADV_GUARD_INSTALL`, `MADV_HWPOISON`, `mremap`, `remap_file_pages`, `mseal`, `mmap` with `MAP_FIXED`, `shmat` with `SHM_REMAP` | EINVAL. |
+
+The refusals apply to calls through the C library, `syscall` included. Where the [seccomp filter](../docs/system-calls.md#effects-on-the-process) is installed,
+they also apply to inline assembly, except for `mmap`, `shmat` and `mseal`.
+A program's own seccomp filter must allow `madvise`: otherwise the process is killed when it must drop its pages.
+
+### Accesses after a SIGBUS
+
+After a SIGBUS, the process's other accesses to that page can fail for about 10 ms.
+
+### Late timeouts of `floe_read` and `floe_write`
+
+If the node is paused or starved, a read returns 0.5 s late, and a write returns `FLOE_OUTCOME_UNKNOWN` 2 s late.

@@ -82,3 +82,20 @@ These details were moved here from `docs/internals/formats.md`, which defines th
 | `exports` | The roots of the images that are being exported |
 | `ups_histories` | How drained each UPS is that reports no runtime or charge, and whether its forced shutdown has expired |
 | `revocation_list` | The newest certificate revocation list |
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### Commands that wait
+
+A command uses any node that responds. While the nodes refuse a request, as during a restore, it retries for 30 s.
+If no node is running, it fails at once. A frozen cluster refuses `run`, `mpirun`, `pause`, `resume`, `cancel`, `import` and `delete` with
+exit code 1; a `pause`, `resume` or `cancel` that was already under way when it froze exits with 3. The progress line of a
+request that waits names the frozen state and the unreachable nodes. `thaw` and `verify` wait for a leader for at most 60 s plus
+`node_timeout`. `restore` and `thaw` exit with 3 if more than two nodes stay silent for `node_timeout` during their restore, which
+continues once they return or `--without` names them.
+
+A command takes effect at most once, even across a change of leader. If you interrupt one that is waiting, it does not start later,
+except `freeze --alarm`; work that has begun goes on. A waiting command exits with 1 if a later one overtakes it, as a `freeze`
+does a `thaw`.

@@ -118,3 +118,77 @@ failed, to the new node, which fetches copies of those pages from wherever they 
 
 A new job is created at the node that its name hashes to, and moves before it is acknowledged. A job also moves off a node that is leaving, is about to suspend, or has no
 task of it left, whose last one waits for that. A **hand-over** (`jobs/home/job_hand_over`) works in mid-step:
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### The timing of yields
+
+Floe asks for a yield only if the step lasts more than 10 ms, and stops the job once every task has yielded or ended the step.
+If that has not happened within 200 ms, or half as long again as the first task took to yield, the yielded tasks run again for twice that
+wait, since others may be waiting for them. Both times double with each attempt. A yield that Floe did not ask for only calls the step function again. `floe pause` waits for a step boundary.
+Once a job has yielded, the predicted wait of a freeze is at least the time since a task last called `floe_should_yield`. It is also
+at least the time for which a process has run since its last step.
+
+### A cut after the last step of a task
+
+After `FLOE_STEP_DONE`, a cut waits for the process to exit. A freeze that cannot
+wait counts as inside that task's last step. If the other tasks have begun a later step, the job is `interrupted` even with `--restartable`.
+So the other tasks first wait for the exit at their boundary, for about one step and between 2 and 60 s.
+
+### The exit of a process
+
+| A task's process | The job |
+|---|---|
+| Exits with 0 after `FLOE_STEP_DONE`, or when no process of its task has ever called `floe_run_task` | Is done once every task's process has. |
+| Exits with another status, is killed by a signal, or cannot be started | Fails, naming the task, node, step and cause. Its other tasks are killed. |
+| Returns `FLOE_STEP_FAILED`, or exits with 0 inside `floe_run_task` | Fails. |
+| Resumes a task after a restore or a pause, but exits with 0 before `floe_run_task`, as Fortran's `stop` does | Fails. |
+| Takes over a moved task, but does not reach `floe_run_task` | [Places the task elsewhere](../docs/placement.md#moves), or pauses. |
+| Was told to stop because its task moved or paused | Ignores its exit status. The process is killed after 2 s, or later while it [closes its files](../docs/cuts.md#closing). |
+
+### The end of descendants
+
+Each task has its own process group, so a signal to its node's group does not reach it. Its descendants end with it, and with its node.
+Once its process has exited they have 1 s to finish. After status 0, those that hold its output or read a pipe on stdin, such as `tee`, have 10 s.
+If one of those must be killed, the job's output says so, and `floe run` exits with 1 and reports `output_incomplete` in JSON.
+A restore, a move and `floe cancel` wait until killed processes have closed their files, for up to 5 s and 1 s more for each GiB of memory.
+To find them after a crash, the node gives tasks a random, very large limit on file locks (`ulimit -x`), which Linux does not enforce.
+
+### Tasks without a lease
+
+While a node has no [lease](../docs/guarantees.md#leases), its job may already run elsewhere, so its tasks and their descendants are
+suspended. They continue when the lease is renewed, and are killed if the node was dropped or the space rolled back. When a
+machine wakes from a suspend, processes that are connected through libfloe are stopped before they run any code. Other child
+processes can run briefly, but cannot open or change a file.
+
+### Program files and mounts
+
+`floe run` adds up to 256 files that the program files load: the shared libraries that `ldd PROGRAM` lists, a binary program whose path is an argument of a
+wrapper such as `env`, its libraries, and the Python modules that import statements or literals in `importlib.import_module`
+name in the script's directory or `PYTHONPATH`. The running tasks add up to 1,024 more: each program that they execute, and each
+shared library, Python module or script (`.sh`, `.bash`, `.pl`, `.R`, `.jl`, `.lua`, `.jar`) that they open. Such a file may later be absent.
+Both lists omit the files of Floe and those under /usr and /lib.
+
+The job is `paused`, with the node and the path as its reason, while on some node:
+
+- a program file or the working directory cannot be reached;
+- the working directory's file system is not mounted: its mount point is no longer one, or an empty directory has replaced it;
+- another mount that the job had there is missing: that of a path in its arguments, or of an entry of its working directory;
+- a program file differs from the one that the job began with.
+
+It checks every 2 s and resumes by itself. In the last three cases, `floe resume --accept-program JOB` accepts the present files and
+mounts. `floe pause` ends the checks and leaves the job paused. Running processes are not checked, so rebuilding a program during
+a run pauses its job at the next move or restore.
+
+A node that is new to the job is compared with the job's other nodes and with the machine of `floe run`. The job waits if that node
+lacks a mount that they have and its directory there is empty or is the mount point, unless the node is that directory's file server.
+It also waits if that node lacks another mount that the job uses elsewhere. A directory that is not empty is accepted in its place on its
+file server, or if it holds the working directory, a program file, /boot, /opt, /tmp, /usr or /var/tmp. A job's first nodes are compared
+with each other for the mounts of its append-only files, of the paths in its arguments and of the entries of its working directory. For any
+other mount that a node of the job has had, a task fails before it writes below the bare mount point, unless `--accept-program` has accepted that.
+
+### Output saved in a cut
+
+For the jobs whose home is one node, what its disk stores in a tenth of the deadline (at least 4 MiB) and in 1/16 of its space, parity included, and half of its unused dirty credit. A full file system does not lower that below 4 MiB. Unfinished lines count. Beyond that, the longest outputs lose their oldest part in a restore, and the cut's result names those jobs.

@@ -27,3 +27,31 @@ with a powered-off one with probability 1 in 2.6 million, and the node then fail
 ## Seeds
 One seeds file for the cluster keeps the directory O(N). It is rewritten after a node joins: otherwise the founder of a
 one-node cluster that had grown, once wiped, would know no other node and would form a second, empty cluster.
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### Nodes that a power-on waits for
+
+Of `floe up`: It waits for invited machines, and for nodes whose directories are deleted or have failed, as for any silent node. `floe up --node` creates a deleted one again.
+
+### `floe down` without a leader
+
+If a frozen cluster has too few controllers for a leader, `floe down` first starts the stopped members.
+
+### A failed `floe up`
+
+A `floe up` or
+`floe demo` that fails or is killed, even with SIGKILL, leaves none of its processes behind. Nodes of an existing cluster may
+already have acknowledged writes, so they first detach or freeze, as on [SIGTERM](../docs/detach.md#sigterm). The exception is a member that
+`floe up --node` restarts: it starts again and keeps running, unless SIGKILL or a second interrupt comes during its detach. After a failed creation the
+logs remain, and the next `floe up --nodes` replaces them.
+
+### Internal files of a node
+
+| Path | Contents |
+|---|---|
+| `nodeI/members.json` | Further [seeds](../docs/configuration.md#the-seeds-file): the members that the node last knew |
+| `nodeI/creation_token` | Exists only until the cluster has been created |
+| `nodeI/disk_mount` | The mount point of the disk directory. The node does not start while it is unmounted, unless its disk directory has been moved elsewhere. |

@@ -49,3 +49,17 @@ contacts them too. It therefore finds the cluster with an empty disk, even after
 address takes precedence. The file also names the last record that the data disk stored, by which a power-on recognizes an old or
 unmounted disk. It contains its own inode number and birth time, and the machine id, by which the node recognizes
 [a copy](../docs/guarantees.md#power-on). The node's account must be able to write that directory.
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### Messages about copied, reinstalled or old disks
+
+| Message | Cause | Fix |
+|---|---|---|
+| `were copied or reinstalled` | Those nodes' `members.json` is a copy or is lost, and too few other nodes answer. | Start the silent nodes. Name them in `--without` only if they have no newer cut, and no original of the copies runs. |
+| `which the seeds name but these disks do not` | At most two disks answer, and may be from before the named nodes joined. | Start those nodes, remove them from the seeds file, or name them in `--without`. |
+| `the cluster has run in two parts` | Two sets of nodes each went on without the other. | Name one set in `--without`, or empty its disks. |
+| `the cluster was created twice` | Reinstalled founders created a second cluster, and stored data in it. | Move this disk's files away to join the first. To read the second, stop the first's nodes and remove `disk/superseded-by-*`. |
+| `leads from an older cluster record` | The leader started from old copies of disks, and this node has later cuts. | Stop all nodes, put the right disks back or empty the old ones, and start the nodes. To keep the old state, empty this disk. |

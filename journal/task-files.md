@@ -37,3 +37,82 @@ files are synced first because FUSE does not pass syncfs to its server, and beca
   objects took 1.3 ms with only NumPy loaded, so it runs only when the open descriptors have changed, a check of 12 µs.
 
 Not done: the predicted freeze time does not include the files' dirty bytes.
+
+## Edge cases
+
+The manual gives the rules. These details were moved from it, and still hold.
+
+### Evidence that a new process continues the files
+
+**A checkpoint ends a process only with evidence that the next one continues its files.** The program must have opened each without erasing it, and
+its start must have renamed or deleted no file, and appended no text to one that has contents. If the start has created a file, or a wrapper script runs the program, Floe
+tests that by starting the task twice. Without evidence, or if the [program](../docs/jobs.md#program-files) has changed, the checkpoint keeps the process.
+
+A freeze, a move and a restore need no evidence, and their new process may erase what earlier steps wrote:
+
+| The new process | Floe |
+|---|---|
+| Truncates a write-only file at its start, as `model > log` does | Continues the file, without repeating its unchanged first lines. |
+| Recreates or replaces any other such file | First copies it to `FILE.floe-N`, and names it. |
+| Deletes another file at its start | Names it. |
+
+### Open files that a cut names
+
+A cut names an open file in `unsynced_files`, and a restore of it in `untruncated_files`, in these cases:
+
+- The cut is inside a step of a `--restartable` job, whose records may repeat.
+- The file needed the exit, but a checkpoint kept the process, a freeze could not wait, or the process died of a signal or failed with a `.gz` file open.
+  libfloe kills a stopped process whose write finds the disk full or damaged, since Fortran and C++ ignore that error at exit.
+
+In that cut the job is `paused` if a library is likely to have held records. Restore an earlier cut, or accept the file with `floe resume`.
+To avoid this, close such files in each step.
+
+### What a restore leaves as it is
+
+Beyond the limits of the undo log, a deleted or moved file is renamed back, so a deleted one keeps its space until the logs expire.
+On another file system it stays in a `.floe-undo-JOB_ID` in the highest writable directory above it.
+
+A restore leaves a file as it is, and names it, if:
+
+- Another program or job has replaced it, or has written to a part that the restore would change. Declare a shared log as [append-only](../docs/cuts.md#append-only-files).
+- The job has given it another hard link, and then changed it.
+- It is a new directory that holds another program's file.
+- It was overwritten beyond the log's limits.
+- It was renamed from or to an append-only file, an omitted path, or a path that is left as it is.
+- The cut is inside a step.
+
+A deleted file whose path is left as it is returns as `FILE.floe-N`. If it is lost, as when it exceeded the free space, every file that the job has since
+created or overwritten stays too, since it may hold the only copy.
+
+A checksum tells the job's writes from others. It cannot cover mappings, AIO, io_uring, overlapping writes of several tasks, a host's crash, or
+over 8 GiB of moved files. If it fails for such a reason, the file is restored and named, and `FILE.floe-N` keeps the replaced blocks at their offsets.
+The working directory is named if a task has set up io_uring, which can open files unobserved, or has written through mounts that only it has.
+
+An empty file stays, as a marker, unless it was created exclusively or its directory is rolled back.
+
+### Syncing
+
+A node that has run a task since its last sync calls `fsync` on the files that its tasks and their children have open for
+writing, or have written on a file server. It also calls `syncfs` on every writable file system, which covers closed files, and other programs' files too.
+It omits one that is mounted only at its own disk directory, or at another `nodeI/disk` of its local cluster, unless a task is known to use it.
+It does the same, and waits for up to 5 s, when a job finishes, pauses or moves off the node.
+
+| File system | The cut waits |
+|---|---|
+| Local disk | Until it is synced, for at most half of the time left to the deadline |
+| Network or FUSE | The same, but only while the machine's unsynced data shrinks by 1 MiB a second. A hung server gets 1 s, while the pages are being written. |
+
+After that wait the cut completes and the sync continues. `unsynced_files`, in the result and in `floe status`, names up to 64
+paths that are not yet durable, and the status says `UNPROTECTED`.
+
+- A path that ends in `/` is a mount point, and stands for its closed files.
+- Linux discards data whose writeback has failed. So a path whose sync failed is named by every later cut, also after a power-on.
+  Its node cannot be detached until it restarts. Check the files and restart that node. Then `floe freeze`, `floe restore` and
+  `floe checkpoint` end the warning.
+- If another program's `sync` has received such an error first, Floe sees it only on a file system that holds a task's working
+  directory, a path in its arguments, or a file that it had open at a cut. Those cannot be unmounted while the task runs.
+- A file on a memory file system is named if it is an append-only file, or is open between steps and is outside /dev and /run.
+- For a local file system whose root the account cannot list, the node calls `sync`, which a hung file server delays.
+- A file server is named only if a task has had its working directory there, or has written to it.
+- If a FUSE server accepts an `fsync` and never answers, a thread of the node
+  outlasts `floe down`, and keeps the node's memory until the server ends.
