@@ -46,3 +46,13 @@ about as much as the hand-over images and the second procedure saved.
 ## On real processes
 
 `tests/long/detach_cascade.py --repeats 40 --seed 1001` passed 40 of 40 times on an overloaded machine: 30 battery nodes left a job on 64 nodes, while readers died and an alarm came.
+
+## Seeds with the wider draws
+
+| Seeds | Failures |
+|---|---|
+| 1 to 2,048 | 1645 ([L432](bugs/L432-early-cut-on-upper-bound.md)) |
+| 4,000 new ones, on two builds | 3001982, 3100672 and 3101852, which are [open](leads.md#failing-seeds) |
+| 582 with only the alarm events or groups | 18 ([W551](bugs/W551-mpi-move-after-failed-save.md)), 102 ([L552](bugs/L552-home-of-laptop-job.md)) and 289 ([L554](bugs/L554-two-nodes-with-one-link.md)) |
+
+The target of 10,000 was not reached. The stall of a detach, and 30 nodes leaving 1,000, were not measured again.
