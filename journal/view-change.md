@@ -53,6 +53,7 @@ about as much as the hand-over images and the second procedure saved.
 |---|---|
 | 1 to 2,048 | 1645 ([L432](bugs/L432-early-cut-on-upper-bound.md)) |
 | 4,000 new ones, on two builds | 3001982, 3100672 and 3101852, which are [open](leads.md#failing-seeds) |
+| The next 500 | 3102288 and 3102376: the simulator waited 2 minutes for an alarm of 4, which drops a group's writer only after half of its time. It now waits for the deadline too. |
 | 582 with only the alarm events or groups | 18 ([W551](bugs/W551-mpi-move-after-failed-save.md)), 102 ([L552](bugs/L552-home-of-laptop-job.md)) and 289 ([L554](bugs/L554-two-nodes-with-one-link.md)) |
 
 The target of 10,000 was not reached. The stall of a detach, and 30 nodes leaving 1,000, were not measured again.

@@ -206,10 +206,12 @@ Future<> Simulation::freeze(bool is_alarm) {
   co_return Ok{};
 }
 
-// An operator's thaw would withdraw an alarm.
+// An operator's thaw would withdraw an alarm. Each thaw follows a freeze, which may use its whole deadline.
 void Simulation::wait_for_thaws() {
   for (const Future<>& event : freeze_events_) {
-    FLOE_CHECK(scheduler_.run_until([&] { return event.is_ready(); }, kProgressTimeout), "a thaw has no reply");
+    FLOE_CHECK(
+        scheduler_.run_until([&] { return event.is_ready(); }, scenario_.cluster.node.deadline + kProgressTimeout),
+        "a thaw has no reply");
   }
 }
 
