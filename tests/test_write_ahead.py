@@ -22,7 +22,7 @@ def test_pages_are_intact_after_each_pass_and_a_restore_undoes_the_later_ones(cl
     run_commands(order, "check")
     expected_contents = export_region()
     cluster.run("checkpoint")
-    run_commands("sequential", "discard", "sequential", "check")
+    run_commands("sequential", "check", "discard", "sequential", "check")
     assert export_region() != expected_contents
     cluster.run("restore")
     assert export_region() == expected_contents

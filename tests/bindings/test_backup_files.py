@@ -58,8 +58,10 @@ def test_directory_is_named_if_the_undo_logs_have_expired(cluster, make_cluster,
     for _ in range(5):
         advance_job(cluster)
         cluster.run("checkpoint")
+    logged_step_index = cluster.get_job("job")["step_index"]
     target = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
     target.run("resume", "job")
+    target.wait_for_step("job", logged_step_index)
     report, records = finish_job(target, jobs)
     assert len(records) > len(set(records)) and report["untruncated_files"] == [f"{tmp_path}/"]
 
