@@ -476,3 +476,255 @@ Either program's speed varies by 20% or more between runs, so each ratio of medi
 | First touch over that of anonymous memory, sequential; random | 0.26 to 0.35; 0.14 to 0.33 | **0.6: missed** |
 | Writers' stall at a stop point, ms/GiB | 16 to 71 | **15: missed** |
 | Time that a continuous writer loses to a checkpoint, over its duration | 0.30 to 0.81 | **0.2: missed** |
+
+## From 2f594e2b to a12fd087
+
+Three alternating runs of each commit on an otherwise idle 32-core AMD EPYC virtual machine, with the commands of [Performance](../docs/performance.md).
+The cases of `exchange.py` on 8 and on 2 nodes, and those in place, ran at the same time on three sets of 8 cores, so they shared the memory bus.
+Cells are medians and ranges. Most ranges overlap, and those rows show no change.
+
+| Ratio to MPI | 2f594e2b | a12fd087 | Floe's median steps/s |
+|---|---|---|---|
+| floe-ocean, 300 steps, 8 nodes | 0.94 (0.78 to 1.06) | 0.73 (0.72 to 0.88) | 51.6; 67.3 |
+| The same on 2 nodes | 0.92 (0.91 to 1.08) | 0.90 (0.73 to 0.94) | 57.4; 81.4 |
+| `layers-unaligned`, 8 nodes | 0.55 (0.51 to 0.73) | 0.76 (0.69 to 0.76) | 32.7; 41.5 |
+| The same on 2 nodes | 0.73 (0.61 to 0.74) | 0.94 (0.88 to 0.96) | 37.5; 50.6 |
+| `substeps`, 8 nodes | 0.84 (0.72 to 0.92) | 0.87 (0.85 to 0.99) | 19.2; 23.0 |
+| The same on 2 nodes | 1.00 (0.90 to 1.15) | 0.95 (0.88 to 1.21) | 25.6; 27.2 |
+| `sums`, 8 nodes | 0.76 (0.76 to 0.88) | 0.89 (0.83 to 0.95) | 19.2; 18.2 |
+| The same on 2 nodes | 0.98 (0.95 to 0.99) | 1.00 (0.93 to 1.02) | 24.1; 24.6 |
+| `jacobi`, 8 nodes | 0.73 (0.48 to 0.76) | 0.77 (0.61 to 0.83) | 106; 125 |
+| The same on 2 nodes | 1.23 (1.23 to 1.27) | 1.27 (0.93 to 1.42) | 140; 190 |
+| `jacobi-small`, 8 nodes | 0.91 (0.86 to 1.01) | 0.82 (0.75 to 0.93) | 3,986; 3,720 |
+| The same on 2 nodes | 0.93 (0.82 to 1.19) | 0.89 (0.73 to 1.10) | 4,914; 4,680 |
+| In place: `layers` | 0.57 (0.45 to 0.62) | 0.59 (0.53 to 0.60) | 14.8; 19.5 |
+| In place: `substeps` | 0.36 (0.27 to 0.40) | 0.45 (0.42 to 0.55) | 9.7; 14.1 |
+| In place: `jacobi-small-confined` | 0.34 (0.24 to 0.40) | 0.37 (0.33 to 0.38) | 1,395; 2,213 |
+| In place: `jacobi` with no binding | 0.74 (0.51 to 0.76) | 0.66, one run | 140; 140 |
+
+- The ocean's kernel became faster in both twins, and MPI gained more: from 53.8 to 89.7 steps/s beside 8 nodes. `speed.py` also binds MPI's ranks differently in a12fd087.
+- In two runs of a12fd087, and none of 2f594e2b, the four cases in place exceeded their common timeout of 40 s, during the last case. The cause was not determined.
+
+| | 2f594e2b | a12fd087 |
+|---|---|---|
+| Freeze, GB/s | 3.84 (3.67 to 4.12) | 4.04 (4.00 to 4.11) |
+| Freeze, CPU seconds a GB | 5.43 (5.27 to 5.72) | 4.70 (4.56 to 4.79) |
+| Reading back, GB/s | 1.28 (1.27 to 1.44) | 1.58 (1.56 to 1.61) |
+| Reading back, CPU seconds a GB | 5.27 (4.79 to 5.38) | 4.61 (4.50 to 4.67) |
+| Sequential first touch, over anonymous memory | 0.72 (0.68 to 0.78) | 0.76 (0.67 to 0.76) |
+| In random order | 0.26 (0.22 to 0.28) | 0.40 (0.39 to 0.45) |
+| With a stride | 0.36 (0.32 to 0.38) | 0.34 (0.33 to 0.35) |
+| Stall at a stop point, ms/GiB | 12.2 (10.9 to 12.7) | 11.1 (10.9 to 11.9) |
+| Re-dirtying, GB/s | 6.7 (6.2 to 6.8) | 6.6 (5.8 to 7.0) |
+| The first checkpoint's duration, s | 2.05 (1.97 to 2.14) | 1.80 (1.32 to 1.81) |
+| The writer's loss in it, s | 0.30 (0.26 to 0.62) | 0.47 (0.40 to 0.58) |
+
+## The manual's figures at 2f594e2b
+
+These sections were replaced or shortened. A figure that names no release is from 66acf68.
+
+### The ocean model at 1.09 TB
+
+One run on 256 machines: `floe run --tasks 1024 -- floe-ocean --relief etopo5.cdf --winds coads_climatology.cdf --refine 43 --steps 120`.
+
+| Event | Result |
+|---|---|
+| Initialization | 39 s |
+| `floe freeze --alarm` at step 77, with 1.04 TB written since the last cut | **9.0 s, 0.26 times the roofline** of 34 s. Cold writeback had left 752 GB dirty, and discards 256 GB. |
+| Power loss on all machines, and two destroyed: until `running` | 39 s, with the node timeout of 30 s |
+| The rebuild of those two disks; the first step, beside it | 87 s; about 150 s |
+| The digest | That of an uninterrupted run of `tcp_peer` |
+
+So early a state may compress better than a developed one. The run ended before its first periodic checkpoint. This power loss killed
+every process, but did not drop unsynced writes; the one below did.
+
+That run preceded the [cut cache](../docs/internals/store.md#the-cut-cache), which has been measured only on one machine.
+
+### Model speed on separate machines
+
+floe-ocean on ETOPO5, alternating with `tcp_peer`, which runs the same kernel over plain TCP.
+
+| Case | Floe, steps/s | `tcp_peer`, steps/s | Ratio | Target |
+|---|---|---|---|---|
+| 64 machines, `--refine 3`, 128 tasks, `--no-balance` | 59, 61, 66 | 67, 62, 69 | 0.91 | 0.9 |
+| The same with 768 tasks and balancing: one run, after 40 s | 87 to 94 (before: 52 to 69) | The same | 1.3 | 1.3 |
+| 16 machines, not refined, 64 tasks | 131 | 181 | 0.72 | |
+
+In the second row Floe uses all 4 cores, and the peer 2. On 16 machines with `--refine 7`, in one run each, a checkpoint of 5.2 s cost
+the model 4.2 s (**a tenth: missed**), and a detach of two machines stalled it for 2.1 times what the links need (**1.5: missed**).
+
+### Freeze time
+
+Disks are limited to 3 MB/s and links to 25 MB/s. Each freeze is followed by a restore and a check of every byte, or of
+floe-ocean's digest. The roofline is `max(1.25 * bytes / (nodes * disk rate), hottest node's bytes / link rate)`, for the raw
+bytes written since the last cut; on 8 nodes, parity makes the 1.25 into 1.33.
+
+| Command | Case | Freeze, s | Worst over the roofline | Target | Predicted over real |
+|---|---|---|---|---|---|
+| `ocean_freeze.py --nodes 8 --tasks 8 --relief etopo20.cdf --refine 3 --checkpoint --alarm-step 1000` | 210 MB; half is discarded and the rest compressed | 3.31 (3.25 to 3.45) | 0.30 | 0.4 | 4.3 to 4.6 |
+| `cold_writeback.py` | Zipf writers on 4 of 16 nodes touch 32% of their pages in 300 s: 521 MB | 2.79 (2.78 to 2.83) | 0.21 | 0.4 | 1.24, 1.26, **2.57: missed** |
+| `cold_writeback.py --rate 5000`, one run | 90% of their pages: 1,466 MB | 14.06 | 0.37 | | **2.74: missed** |
+| `freeze.py --nodes 256 --dirty 1144`, release 482395f | 1.2 GB on 4 nodes | 12.37 (12.32 to 12.38) | 1.03 | 1.05 | 1.19 to 1.21 |
+| `freeze.py --nodes 256 --dirty 1144 --skew even` | 1.2 GB on all nodes | 2.21 (2.20 to 2.22) | 1.14 | 2.74 s | 1.19 |
+
+- Only the ocean's pages are compressible. The prediction counts on neither compression nor discards; without them its target
+  is 1.0 to 1.5.
+- In the fourth row, the 4 nodes' own disks would need 102 s. It ran on 24 cores, with `paging.py` on the other 8.
+- Cold writeback stored 1.6 to 1.7 times the raw bytes in all, and 2.7 times at `--rate 5000`. Those runs shared the machine
+  with `outage.py`, at load averages of up to 324. The first row ran beside a freeze of 256 nodes.
+
+### Reading back after a restore
+
+The runs of `freeze.py` above, after a power cut and the loss of two disks. The targets are 10 s for `floe up`, and a read in
+1.25 times its roofline. floe-ocean finished its first step 7.7 s (7.6 to 8.1) after the start of `floe up`.
+
+| Dirty on | `floe up`, s | Reading every byte, s | Worst over the roofline |
+|---|---|---|---|
+| 4 nodes, release 482395f | 4.7 (4.6 to 4.8) | 11.98 (11.93 to 12.07) | 1.01 |
+| All nodes | 3.3 (3.2 to 3.5) | 1.82 (1.82 to 1.84) | 1.18 |
+
+### Recovery from a node's death
+
+`recovery.py`, release 482395f: floe-ocean with 2.4 GB and 32 tasks on 16 nodes, whose 150 MB/s disks read the cut in 0.26 s. It regains
+full speed 3.41 s (3.31 to 3.44) after the node timeout, against 3.80 s (1.60 to 3.82) in c57a3f2, which has no cut cache.
+The target of 15 s is for 85 GB on 16 machines, and that case has not been measured with the cache.
+
+With `--disk-rate 10`, on a loaded machine, it took 2.7 to 5.3 s, against 9.6 to 12 s [without the cache](recovery.md#measurements).
+
+### Processor cost
+
+`freeze_cpu.py --dirty 8192`, release 482395f: incompressible pages on one of 12 nodes, with all 32 cores and no rate limits. The CPU time
+includes the copies of tmpfs. [The journal](data-path.md) has the profiles.
+
+| | Measured | Target | c57a3f2 |
+|---|---|---|---|
+| Freeze, GB/s | 4.11 (3.67 to 4.13) | **4.5, on 8 cores: missed** | 2.37 (2.35 to 2.64) |
+| Freeze, CPU seconds a GB on all nodes | 5.3 (5.2 to 5.7) | **2.0: missed** | 8.9 (8.4 to 9.4) |
+| Reading back, GB/s | 1.42 (1.37 to 1.49) | **3: missed** | 1.24 (1.23 to 1.35) |
+| Reading back, CPU seconds a GB | 4.8 (4.8 to 5.3) | **2.4: missed** | 5.4 (5.1 to 5.8) |
+
+### Compression
+
+`build/bin/codec_benchmark FILE`, release 482395f, on one core. The file is one time level of the two-dimensional floe-ocean on ETOPO5 after
+1,000 steps. In 482395f, 24 other cores ran `freeze.py` meanwhile. The compression ratio meets its target of at most 5% below that of c57a3f2.
+
+| Effort | Ratio | Compression, GB/s; the target is 4 | Decompression, GB/s | c57a3f2: ratio; compression; decompression |
+|---|---|---|---|---|
+| Fast | 1.90 | **2.98 (2.93 to 3.14): missed** | 3.92 (3.88 to 4.13) | 1.87; 0.92 (0.88 to 0.93); 2.14 (1.98 to 2.18) |
+| Thorough | 1.90 | **2.34 (2.25 to 2.44): missed** | 3.79 (3.73 to 4.01) | 1.91; 0.60 (0.59 to 0.61); 1.42 (1.35 to 1.44) |
+
+### A job that rewrites its whole state
+
+`rewriting_job.py`: 12 nodes with 2 tasks and 156 MB each, 30 MB/s disks, 250 MB/s links and a deadline of 24 s. Each run has two
+checkpoints. The first two rows are from release 482395f, with `--loss none`.
+The runs with a detach shared a contended machine, and the undisturbed speed varied from 16 to 46 steps/s.
+
+| | Measured | Target |
+|---|---|---|
+| Time lost to a checkpoint, of an interval of 30 s | 1.1% (-0.1 to 1.8) | 2% |
+| The same, of the checkpoint's duration | 5.0% (-0.3 to 8.2) | 10% |
+| Speed after a node detaches, over that before | 1.17 (1.02 to 1.31) | 0.85 |
+| Speed in the first 4 s after a node dies and the job is restored, during the rebuild; one run on a busy machine | 0.32 | **0.85: missed** |
+
+With `--loss kill`, those 4 s begin after the restored job's first four steps, which took 17 s in one run at a load average of 50.
+
+### Model speed beside MPI
+
+Release bdbc94e, with no checkpoints, alternating with Open MPI over TCP, with the same kernels and equal results. One case ran at a time, with `--runs 1`.
+A ratio is Floe's speed over that of the MPI run after it, and a target is judged by the median ratio. MPI's own speed varied by up to a factor
+of 1.95 between runs, so a median within about 0.1 of its target may fall on the other side in another series.
+
+#### With `floe_exchange`
+
+The first row is `speed.py --cases ocean-3d ocean-3d-multicore`, and the others are `exchange.py --nodes 8 2 --cases CASE`. Each has 8 tasks on 8 cores.
+`layers` and the three cases after it have the halos of a three-dimensional model.
+
+| Case | Floe on 8 nodes, steps/s | MPI, steps/s | Ratio on 8 nodes | Ratio on 2 nodes of 4 tasks | Target |
+|---|---|---|---|---|---|
+| `ocean-3d`: floe-ocean, 1 degree, 30 levels | 41.2 (36.5 to 53.6) | 50.6 (46.5 to 77.0) | **0.79 (0.70 to 0.81): missed** | **0.81 (0.80 to 0.86): missed** | 0.9 |
+| `layers` | 39.2 (30.6 to 46.4) | 40.0 (35.7 to 51.1) | 0.91 (0.86 to 0.98) | 0.97 (0.90 to 1.00) | 0.9 |
+| `layers-unaligned` | 42.7 (39.4 to 59.7) | 52.0 (50.8 to 68.2) | **0.82 (0.78 to 0.88): missed** | 0.91 (0.82 to 1.00) | 0.9 |
+| `substeps`: 50 a step | 25.5 (22.3 to 26.3) | 26.6 (25.3 to 33.6) | **0.88 (0.76 to 0.99): missed** | 1.07 (0.92 to 1.09) | 0.9 |
+| `sums`: the same with global sums | 20.5 (20.2 to 24.1) | 27.5 (24.3 to 27.6) | **0.83 (0.74 to 0.87): missed** | 0.97 (0.96 to 1.21) | 0.9 |
+| `small-tiles`: 20 x 20 columns | 337 (307 to 338) | 370 (330 to 377) | 0.91 (0.90 to 0.93) | 1.46 (1.40 to 1.50) |  |
+| `jacobi`: 4096 x 4096 | 148 (142 to 159) | 140 (128 to 173) | 1.06 (0.92 to 1.11) | **0.90 (0.87 to 0.96): missed** | 0.95 |
+| `jacobi-small`: 1024 x 1024 | 3,488 (3,379 to 3,716) | 4,454 (4,376 to 5,282) | **0.76 (0.70 to 0.80): missed** | **0.89 (0.87 to 0.92): missed** | 0.95 |
+| `allreduce` of one value | 12,500 (12,300 to 17,370) | 12,090 (12,090 to 18,870) | 1.02 (0.92 to 1.03) | 2.17 (2.17 to 2.22) | 1.0 |
+
+With `--nodes 1`, beside shared-memory MPI, the target is 1.0. `substeps` reaches 1.05 (0.77 to 1.10), and `jacobi-small` **0.97 (0.88 to 0.98): missed**.
+
+#### With halos in place
+
+`speed.py --scale 0.5 --cases CASE`. One of the three runs of `ocean` exceeded a timeout of 25 s for both programs and their setup, for an unknown reason.
+
+| Case | Floe, steps/s | MPI, steps/s | Ratio | Target | Ratio in c57a3f2 |
+|---|---|---|---|---|---|
+| `ocean`: two-dimensional, ETOPO5, 16 nodes; two runs | 83.4 (79.7 to 87.1) | 96.8 (94.4 to 99.3) | **0.86 (0.80 to 0.92): missed** | 0.95 | 0.81 (0.75 to 0.82) |
+| `layers`: 8 nodes of one core | 18.2 (18.1 to 19.6) | 37.5 (36.2 to 37.8) | **0.50 (0.48 to 0.52): missed** | 0.6 | 0.25 (0.25 to 0.35) |
+| `layers-multicore`: 2 nodes of 4 tasks | 24.6 (24.5 to 30.2) | 38.7 (31.9 to 46.6) | 0.65 (0.63 to 0.77) | 0.6 | 0.45 (0.40 to 0.55) |
+| `substeps`: 8 nodes of one core | 11.6 (10.8 to 12.4) | 31.2 (31.0 to 32.1) | **0.37 (0.35 to 0.39): missed** | 0.45 | 0.08 (0.07 to 0.08) |
+| `substeps-multicore`: 2 nodes of 4 tasks | 16.5 (13.8 to 17.3) | 27.6 (26.0 to 28.8) | 0.57 (0.50 to 0.66) | 0.45 | 0.22 (0.21 to 0.25) |
+| `jacobi-confined`: 4096 x 4096, 8 nodes of one core | 133 (130 to 171) | 153 (151 to 176) | **0.87 (0.86 to 0.97): missed** | 0.9 | 0.84 (0.78 to 0.95) |
+| `jacobi` under `taskset -c 0-7`: the same with no binding | 87.9 (85.0 to 88.1) | 158 (142 to 160) | **0.56 (0.53 to 0.62): missed** | 0.9 | 0.52 (0.43 to 0.62) |
+| `jacobi-small-confined`: 1024 x 1024, 8 nodes of one core | 2,107 (1,994 to 2,812) | 5,528 (5,349 to 7,838) | **0.37 (0.36 to 0.38): missed** | 0.55 | 0.19 (0.19 to 0.20) |
+| `jacobi-one-node`: 24 tasks, beside shared-memory MPI | 14,210 (12,580 to 15,790) | 13,710 (10,990 to 13,960) | 1.13 (1.04 to 1.14) | 1.0 | 1.07 (0.97 to 1.19) |
+
+These cases are from release 66acf68, with ratios of medians:
+
+| Case | Floe, steps/s | MPI, steps/s | Ratio | Target |
+|---|---|---|---|---|
+| `jacobi`: 4096 x 4096, 8 nodes | 217 (212 to 217) | 226 (205 to 241) | 0.96 | 0.95 |
+| `jacobi-unaligned`: 4001 x 4001 | 189 (169 to 219) | 227 (222 to 275) | 0.83 | 0.8 |
+| `cg`: 2048 x 2048, 8 nodes; six runs | 156 (105 to 233) | 207 (159 to 234) | 0.75 | 0.7 |
+| `tiles`: a 2-D decomposition, 16 nodes | 239 (201 to 252) | 298 (243 to 374) | 0.80 | |
+| `exchanges`: three a step, 8 nodes | 277 (246 to 320) | 436 (396 to 463) | 0.64 | |
+
+### MPI jobs
+
+Release builds on an otherwise idle 32-core AMD EPYC virtual machine. `mpi.py speed --seconds 1.5` alternates plain `mpirun` and `floe mpirun`, with 8 ranks
+on the same cores. With Open MPI's shared memory, single runs vary by 20%, so those ratios cannot show a loss of 2%.
+
+| Library, step | `mpirun`, steps/s | `floe mpirun`, steps/s | Ratio of medians; the target is 0.98 |
+|---|---|---|---|
+| Open MPI, 17 us; six runs | 60,100 (53,400 to 72,200) | 67,100 (48,500 to 77,900) | 1.12 |
+| Open MPI, 150 us; six runs | 6,540 (6,170 to 8,020) | 6,510 (5,580 to 8,490) | 1.00 |
+| Open MPI over TCP, 100 us | 10,290 (10,280 to 10,360) | 10,070 (10,020 to 11,460) | 0.98 |
+| MPICH, 22 us | 46,200 (46,000 to 50,400) | 45,300 (44,600 to 49,600) | 0.98 |
+| MPICH, 180 us | 5,600 (5,550 to 6,930) | 5,750 (5,650 to 6,750) | 1.03 |
+
+`mpi.py saves --nodes 64 --disk-rate 3 --network-rate 50 --hot-size 200` saves 860 MB of incompressible files, 800 MB of them on 4 nodes. The roofline is 5.60 s.
+
+| | Three runs | Target |
+|---|---|---|
+| The ranks' write to memory | 0.12 to 0.13 s | |
+| Alarm to safe | 6.38, 6.41 and 6.70 s: the write and 1.12, 1.12 and 1.17 rooflines. The prediction was 8.3 s. | 1.15: **missed once** |
+| A hot rank's bytes to one such disk (`mpi.py own-disk`) | 68.7 s in one run, on a loaded machine: 10 times the freeze | 4 times the freeze |
+| The ranks' stall in a checkpoint | 1.35 to 1.39 s, since they also wait for the copy into the space | The write alone: **missed** |
+
+### Load balancing
+
+`balance.py`: Jacobi with 64 tasks on 8 nodes of one core each, beside MPI's equal bands on the same cores. The rates include the
+time before and during the moves.
+
+| Case | Floe, steps/s | MPI, steps/s | Ratio | Target |
+|---|---|---|---|---|
+| `uneven`: a quarter of the rows cost more | 122 (102 to 137) | 85 (84 to 86) | 1.44 | **1.5: missed** |
+| `slow-node`: a busy loop shares one core | 172 (159 to 187) | 46 (45 to 48) | 3.7 | 1.5 |
+
+The busy loop costs MPI far more than half of its speed. Against half of its rate in `jacobi-confined`, the ratio is 1.6.
+
+In `detach`, a job stalls for 0.90 s (0.87 to 0.90): at most 1.15 times what the link needs, against a target of 1.5.
+
+### Paging
+
+`paging.py` under `taskset -c 0-7`, release 482395f: 4 threads and 2 GiB. In 482395f, the other 24 cores ran `freeze.py` meanwhile.
+[The journal](paging.md) has the profiles.
+
+| | Measured | Target | c57a3f2 |
+|---|---|---|---|
+| Sequential first touch, over that of anonymous memory | 0.64 (0.53 to 0.67) | 0.6: **missed once** | 0.25 (0.24 to 0.29) |
+| The same in random order | 0.25 (0.20 to 0.26) | **0.6: missed** | |
+| The same with a stride of 1,000 pages | 0.33 (0.31 to 0.34) | **0.6: missed** | |
+| Writers' stall at a stop point, ms/GiB | 10.0 (9.3 to 12.1) | 15 | 33.7 (33.5 to 36.8) |
+| Re-dirtying after a checkpoint, GB/s | 6.6 (6.0 to 6.8) | | 5.3 (5.3 to 5.4) |
+| Time that a continuous writer loses to a checkpoint, over its duration | 0.51 (0.27 to 0.51) | **0.2: missed** | 0.86 (0.64 to 0.90) |
