@@ -3,7 +3,6 @@
 #include "base/probe.h"
 #include "store/cluster_expectations.h"
 #include "store/layout.h"
-#include "store/sample_pages.h"
 #include "store/stripe_id.h"
 #include "store/stripe_scatter.h"
 
@@ -19,24 +18,6 @@ std::vector<NodeId> get_holders(const SimulatedCluster& cluster, const wire::Loc
 WrittenStripe write_full_stripe(SimulatedCluster& cluster, size_t writer) {
   const Buffer pages = make_random_bytes(64 * kPageSize, 1);
   return {*cluster.run(cluster.get_store(writer).write_stripe(pages)), pages};
-}
-
-TEST(StoreTest, OnlyFastDisksGetTheLongestStripes) {
-  for (const uint64_t disk_rate : {150'000'000, 2'000'000'000}) {
-    sim::WorldOptions options;
-    options.disk.bytes_per_second = disk_rate;
-    options.disk.sync_latency = 300us;
-    options.network.bytes_per_second = 10'000'000'000;
-    SimulatedCluster cluster(10, options);
-    Store& store = cluster.get_store(0);
-    store.set_buffer_limit(256 << 20);
-    ASSERT_TRUE(cluster.probe_drain_rates());
-    const uint32_t expected_capacity = disk_rate > 1'000'000'000 ? kMaxStripePageCount : kMaxStripePageCount / 2;
-    EXPECT_EQ(store.get_stripe_capacity(), expected_capacity);
-    const auto stripes = cluster.run(cluster.flush_pages(0, make_pages(3 * kMaxStripePageCount, PageKind::kFloats)));
-    EXPECT_EQ(store.get_stripe_capacity(), kMaxStripePageCount);
-    expect_readable(cluster, 1, *stripes);
-  }
 }
 
 TEST(StoreTest, StripesAndBlobsSurviveAPowerCutOnEveryClusterSize) {

@@ -13,13 +13,8 @@ namespace {
 constexpr double kFragmentSeconds = 0.022;
 constexpr double kStripeSeconds = 0.022;
 constexpr uint64_t kMinStripesPerWindow = 8;
-constexpr double kMinFragmentBlockCount = 4;
-constexpr double kUsualFragmentBlockCount = 128;
-/// A longer fragment saves wake-ups but fills pipelines worse. So it is for disks that take no longer than this for it,
-/// and a stripe of those gets only this part of the link's time and of the window.
-constexpr double kLongFragmentSeconds = 0.002;
-constexpr double kLongStripeFraction = 1.0 / 3;
-constexpr double kMaxFragmentBlockCount = static_cast<double>(kMaxStripePageCount) / kMaxDataCount;
+constexpr uint32_t kMinFragmentBlockCount = 4;
+constexpr uint32_t kMaxFragmentBlockCount = 128;
 /// A stripe takes more pages while they compress. If the next ones do not, it is at most this many times too large.
 constexpr double kMaxCapacityFactor = 2;
 
@@ -105,12 +100,8 @@ uint64_t StripeWriter::get_full_stripe_size() const {
   const double disk_size = selector_.get_typical_disk_rate() * kFragmentSeconds * data_count;
   const double size = std::min({disk_size, window_.get_path_rate().value_or(get_disk_rate()) * kStripeSeconds,
                                 static_cast<double>(window_.get_size_limit()) / kMinStripesPerWindow});
-  const double fragment_size = size / data_count;
-  const double long_fragment_size =
-      std::min(fragment_size * kLongStripeFraction, selector_.get_typical_disk_rate() * kLongFragmentSeconds);
   const double block_count =
-      std::max(std::clamp(fragment_size / kPageSize, kMinFragmentBlockCount, kUsualFragmentBlockCount),
-               std::min(long_fragment_size / kPageSize, kMaxFragmentBlockCount));
+      std::clamp<double>(size / kPageSize / data_count, kMinFragmentBlockCount, kMaxFragmentBlockCount);
   return static_cast<uint64_t>(block_count) * data_count * kPageSize;
 }
 
@@ -118,8 +109,8 @@ uint32_t StripeWriter::get_stripe_capacity() const {
   const uint64_t full_size = get_full_stripe_size();
   const auto scaled_size =
       static_cast<uint64_t>(static_cast<double>(full_size) * std::min(compressor_.get_ratio(), kMaxCapacityFactor));
-  const uint64_t max_size = std::min(window_.get_size_limit() / kMinStripesPerWindow, kMaxStripePageCount * kPageSize);
-  return static_cast<uint32_t>(std::max(full_size, std::min(scaled_size, max_size)) / kPageSize);
+  return static_cast<uint32_t>(
+      std::max(full_size, std::min(scaled_size, window_.get_size_limit() / kMinStripesPerWindow)) / kPageSize);
 }
 
 Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
