@@ -6,7 +6,7 @@ None has a fix or a scripted test. A seed replays only on the code that it names
 
 | Seed and code | What happens | What is known |
 |---|---|---|
-| 3101852, at "Move the participant's services for jobs to their own source" | A task's file has five records twice. | Its node was paused during a checkpoint, and woke after the automatic rollback. Probably its exiting process then wrote its buffer, which the simulator permits without a lease. Whether a real process can is unchecked. |
+| 3101852, at "Move the participant's services for jobs to their own source" | A task's file has five records twice. | Its node was paused during a checkpoint, and woke after the automatic rollback. Probably its exiting process then wrote its buffer, which the simulator permits without a lease. A real process cannot: its `write` waits for the lease in the `FileObserver` (`test_disconnected_task_of_a_dropped_node_changes_no_file[buffer]`). The simulator lacks that wait. A store to a mapped file is [W590](bugs/W590-disconnected-task-changes-mapped-file.md). |
 | 3001982, before the rebase of "Draw every event and MPI jobs with groups" | No freeze completes in 240 s. | One node had one link, its peer and two leaving laptops rebooted, and another node died. Each attempt of the drop timed out after 60 s in `rebuild_directory`. |
 | 3100672, as the first | A group whose jobs can recompute is rolled back, although the lost node had none of its pages or jobs. | The sole controller had crashed, and a formation may then mark every node. The oracle or the product is wrong. |
 | 755 with `--ranks 3`, before "Wait half of a freeze's time" | An alarm of 1 s, just after a restore, ended its wait 25 ms too early. | It was not repeated after the second fix of [L432](bugs/L432-early-cut-on-upper-bound.md). |

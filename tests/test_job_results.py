@@ -14,7 +14,7 @@ from harness.processes import is_stopped
 
 # Each task adds 1 in each step. The job stays at step `hold_step` until the control directory has a file "continue".
 MODEL = """
-import os, resource, subprocess, sys, time
+import gc, mmap, os, resource, subprocess, sys, time
 from pathlib import Path
 import floe
 
@@ -42,6 +42,7 @@ def step(task):
     return floe.Step.DONE
 
 client.run_task(step)
+{epilogue}
 """
 BURST = "task.step_index == 2 and sys.stdout.writelines(f'{index} {line:097}\\n' for line in range(40_000))"
 BURST_LINES = sorted(["sum 40", *(f"{index} {line:097}" for index in range(4) for line in range(40_000))])
@@ -50,6 +51,17 @@ START_CHILD = """
 if index == 3:
     script = f"(while true; do echo >> {control}/{node}.ticks; sleep 0.01; done)"
     subprocess.Popen(["sh", "-c", f"{script} & echo $PPID $$ $! > {control}/{node}.ids; wait"])
+"""
+# On node 3, the process then waits for a file "exit".
+DISCONNECT = """
+del counts
+client.close()
+gc.collect()
+if node == "node3":
+    assert "floe-frames" not in Path("/proc/self/maps").read_text()
+    (control / "disconnected").write_text(str(os.getpid()))
+    while not (control / "exit").exists():
+        time.sleep(0.01)
 """
 
 
@@ -66,8 +78,9 @@ def write_model(tmp_path, monkeypatch):
     (tmp_path / "run").mkdir()
     monkeypatch.chdir(tmp_path / "run")
 
-    def write_script(startup="", statement="pass", hold_step=2):
-        (tmp_path / "model.py").write_text(MODEL.format(startup=startup, statement=statement, hold_step=hold_step))
+    def write_script(startup="", statement="pass", hold_step=2, epilogue=""):
+        script = MODEL.format(startup=startup, statement=statement, hold_step=hold_step, epilogue=epilogue)
+        (tmp_path / "model.py").write_text(script)
         return ["--name=model", "--tasks=4", "--", sys.executable, tmp_path / "model.py"]
 
     return write_script
@@ -278,6 +291,44 @@ def test_task_of_a_dropped_node_writes_no_file_when_it_continues(cluster, write_
     assert Path("history").read_text() == history != "node3"
     wait_for_exits(process_ids)
     assert Path("history").read_text() == history
+
+
+def wait_for_disconnect(control_directory):
+    """Returns the id of the process of task 3, once it has run DISCONNECT."""
+    (control_directory / "continue").touch()
+    path = control_directory / "disconnected"
+    return int(wait_until(lambda: path.exists() and path.read_text(), "task 3 disconnects"))
+
+
+W590 = pytest.mark.xfail(reason="W590: floe_disconnect ends a task's suspension", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    "setup, change, expected_text",
+    [
+        pytest.param("file.write('+')", "file.close()", "0+", id="buffer"),
+        pytest.param("data = mmap.mmap(file.fileno(), 1)", "data[0] += 1", "1", id="mapping", marks=W590),
+    ],
+)
+def test_disconnected_task_of_a_dropped_node_changes_no_file(
+    cluster, write_model, tmp_path, setup, change, expected_text
+):
+    cluster.create(4, node_timeout="3s", checkpoint_interval="off")
+    for index in range(4):
+        Path(f"output{index}").write_text("0")
+    epilogue = f"file = open(f'output{{index}}', 'a+'); {setup}{DISCONNECT}{change}"
+    cluster.run("run", "--background", *write_model(epilogue=epilogue))
+    wait_for_tasks(tmp_path)
+    cluster.run("checkpoint")
+    process_id = wait_for_disconnect(tmp_path)
+    cluster.pause_nodes(3)
+    cluster.run("wait", "model")
+    (tmp_path / "exit").touch()
+    os.kill(process_id, signal.SIGCONT)  # The worst schedule: the task runs long before its node.
+    time.sleep(1)
+    cluster.resume_nodes(3)
+    wait_for_exits([process_id])
+    assert Path("output3").read_text() == expected_text
 
 
 @pytest.mark.parametrize("stopped_nodes", [[0, 1, 2], [3]])
