@@ -300,14 +300,11 @@ def wait_for_disconnect(control_directory):
     return int(wait_until(lambda: path.exists() and path.read_text(), "task 3 disconnects"))
 
 
-W590 = pytest.mark.xfail(reason="W590: floe_disconnect ends a task's suspension", raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize(
     "setup, change, expected_text",
     [
         pytest.param("file.write('+')", "file.close()", "0+", id="buffer"),
-        pytest.param("data = mmap.mmap(file.fileno(), 1)", "data[0] += 1", "1", id="mapping", marks=W590),
+        pytest.param("data = mmap.mmap(file.fileno(), 1)", "data[0] += 1", "1", id="mapping"),
     ],
 )
 def test_disconnected_task_of_a_dropped_node_changes_no_file(
@@ -329,6 +326,34 @@ def test_disconnected_task_of_a_dropped_node_changes_no_file(
     cluster.resume_nodes(3)
     wait_for_exits([process_id])
     assert Path("output3").read_text() == expected_text
+
+
+def test_disconnected_task_continues_after_its_lease_is_renewed(cluster, write_model, tmp_path):
+    cluster.create(4, node_timeout="2m")
+    cluster.run("run", "--background", *write_model(epilogue=DISCONNECT))
+    process_id = wait_for_disconnect(tmp_path)
+    os.kill(cluster.get_process_group(3), signal.SIGSTOP)  # Only the node, not its task.
+    status_path = Path(f"/proc/{process_id}/status")
+    wait_until(lambda: "SigBlk:\tfffffffffffbfeff" in status_path.read_text(), "the fence's handler runs", 30)
+    (tmp_path / "exit").touch()
+    os.kill(cluster.get_process_group(3), signal.SIGCONT)
+    finish_model(cluster, tmp_path)
+    assert cluster.get_status()["generation"] == 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "floe.connect().close(); gc.collect()",
+        "os.fork() or (floe.connect().close(), gc.collect(), os._exit(0)); assert os.wait()[1] == 0",
+        "import ctypes; sys.stdout.flush(); ctypes.CDLL(None).pthread_exit(None)",
+    ],
+    ids=["reconnect", "fork", "pthread_exit"],
+)
+def test_disconnected_task_exits(cluster, write_model, tmp_path, statement):
+    cluster.create(1)
+    cluster.run("run", "--background", *write_model(epilogue=DISCONNECT + statement))
+    finish_model(cluster, tmp_path)
 
 
 @pytest.mark.parametrize("stopped_nodes", [[0, 1, 2], [3]])

@@ -259,7 +259,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W580](W580-backup-restored-during-rollback.md) | The restore of a backup reported success for an empty cluster | fixed |
 | [W581](W581-backup-restored-twice.md) | A second restore of one backup repeated records, and named no file | fixed |
 | [W583](W583-backup-lacks-a-file.md) | A backup completed although one of its files had been deleted | fixed |
-| [W590](W590-disconnected-task-changes-mapped-file.md) | A disconnected task changed a mapped file after a rollback | open |
+| [W590](W590-disconnected-task-changes-mapped-file.md) | A disconnected task changed a mapped file after a rollback | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |

@@ -115,6 +115,11 @@ void floe_disconnect(floe_client* client) {
   floe_client* expected = client;
   if (floe::process_client.compare_exchange_strong(expected, nullptr)) {
     floe::stop_interception();
+    const char* task_socket_path = std::getenv("FLOE_SOCKET");
+    if (floe::has_run_task() && task_socket_path != nullptr &&
+        client->connection->get_socket_path() == task_socket_path) {
+      client->mapping->keep_task_suspension();
+    }
     delete client;
   }
 }

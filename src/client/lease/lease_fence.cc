@@ -50,6 +50,7 @@ struct KernelSignalAction {
 };
 
 SignalHandler library_handler = nullptr;
+std::atomic<bool> is_space_fenced = false;
 
 struct FenceRegistry {
   const pid_t process_id = ::getpid();
@@ -77,7 +78,8 @@ const ipc::SharedLease& get_lease() { return *reinterpret_cast<const ipc::Shared
   timespec now{};
   ::syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
   const auto* lease = reinterpret_cast<const ipc::SharedLease*>(kLeaseAddress);
-  if (now.tv_sec * std::nano::den + now.tv_nsec >= ipc::to_local_boot_time(lease->get_expiry()).count()) {
+  if (is_space_fenced &&
+      now.tv_sec * std::nano::den + now.tv_nsec >= ipc::to_local_boot_time(lease->get_expiry()).count()) {
     drop_entries({0, kSpacePageCount});
   }
   errno = saved_errno;
@@ -137,6 +139,7 @@ Result<std::unique_ptr<LeaseFence>> LeaseFence::open(const FileDescriptor& lease
   if (find_own_registry() == nullptr) {
     registry = new FenceRegistry();
   }
+  is_space_fenced = true;
   auto fence = std::make_unique<LeaseFence>();
   FLOE_RETURN_IF_ERROR(install_handler());
   while (fence->spare_timers_.size() < kSpareTimerCount) {
@@ -210,7 +213,7 @@ Duration LeaseFence::update() {
     }
   }
   registry.load()->fenced_clone_count = ended_clone_count;
-  if (wake_futex_waiters()) {
+  if (is_space_fenced && wake_futex_waiters()) {
     futex_poll_end_ = now + kFutexPollDuration;
   }
   // An update preempts its task, which delays all tasks of the job. So those of all machines coincide.
@@ -230,6 +233,8 @@ void LeaseFence::end_futex_waits() {
     std::this_thread::sleep_for(kFutexPollPeriod);
   }
 }
+
+void LeaseFence::release_space() { is_space_fenced = false; }
 
 bool LeaseFence::wake_futex_waiters() {
   const bool can_find_waits = can_find_inline_futex_waits();

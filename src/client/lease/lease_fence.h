@@ -46,6 +46,8 @@ class LeaseFence {
   Duration update();
   /// Returns once no thread waits for a futex in the space, to which access has been revoked.
   void end_futex_waits();
+  /// From now on the fence only suspends a task, since the program may reuse the addresses of the space.
+  void release_space();
 
  private:
   // These two require the mutex of the process's fence, which guards `timers_` and `armed_expiry_`.

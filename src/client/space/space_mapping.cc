@@ -11,6 +11,7 @@
 
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
+#include "client/lease/retained_fence.h"
 #include "client/lease/task_suspension.h"
 #include "ipc/userfault.h"
 #include "wire/client.fbs.h"
@@ -39,6 +40,8 @@ bool exclude_from_forks_and_dumps() {
 
 Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connection, FileDescriptor frames,
                                                          FileDescriptor lease) {
+  release_retained_fence();
+  disable_task_suspension();
   auto mapping = std::make_unique<SpaceMapping>(connection);
   FLOE_RETURN_IF_ERROR(mapping->map_space(frames));
   Result<std::unique_ptr<LeaseFence>> fence = LeaseFence::open(lease);
@@ -52,11 +55,18 @@ Result<std::unique_ptr<SpaceMapping>> SpaceMapping::open(NodeConnection& connect
 }
 
 SpaceMapping::~SpaceMapping() {
-  disable_task_suspension();
+  if (keeps_task_suspension_) {
+    watch_node_process();
+  } else {
+    disable_task_suspension();
+  }
   connection_.set_disconnect_handler(nullptr);
   connection_.shut_down();
   if (watchdog_.joinable()) {
     watchdog_.join();
+  }
+  if (keeps_task_suspension_ && fence_) {
+    retain_fence(std::move(fence_));
   }
   fence_.reset();
   if (is_mapped_) {
@@ -171,7 +181,9 @@ void SpaceMapping::run_watchdog() {
   }
   revoke_access();
   fence_->end_futex_waits();
-  fence_.reset();
+  if (!keeps_task_suspension_) {
+    fence_.reset();
+  }
 }
 
 void SpaceMapping::revoke_access() {

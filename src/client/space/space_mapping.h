@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -35,6 +36,9 @@ class SpaceMapping {
   /// For the thread that ends the phases of the task.
   RevocationSchedule& get_revocations() { return *revocations_; }
 
+  /// Makes the destructor pass the fence to `retain_fence`.
+  void keep_task_suspension() { keeps_task_suspension_ = true; }
+
   /// In the child of a fork, which has neither the mapping nor the thread, and must not destroy this object.
   void close_after_fork();
 
@@ -52,6 +56,7 @@ class SpaceMapping {
   FileDescriptor notice_socket_;
   ipc::Descriptors client_lock_;  ///< Shows the node's next process that this one still maps the frames.
   bool is_mapped_ = false;
+  std::atomic<bool> keeps_task_suspension_ = false;
   std::unique_ptr<LeaseFence> fence_;
   std::optional<RevocationSchedule> revocations_;
   std::mutex notice_mutex_;
