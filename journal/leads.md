@@ -17,6 +17,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 
 | Area | What was seen |
 |---|---|
+| etcd | `ServesOnlyWithMajority` hung once, since a stopped member's directory was "not empty" at its removal. By reading, the periodic trim had recreated the reserve file, so `stop` now waits for it. No test forces that order. |
 | Rebuild | On a loaded machine `test_status_follows_the_rebuild_of_dropped_nodes` failed in 1 of 8 runs: on disks that had slowed to 200 kB/s every read exceeded its 15 s, and the rebuild made no progress. Fragments then had 1 MiB, and now have half that again. That this ends the stall is not shown. |
 | Speed | Two of three benchmark series exceeded their 40 s during Jacobi in place with no binding, and none of three did before the nodes' polling changed. Six further runs of that case took 9 s each. |
 | Exchange | A receive into a read-only region raises SIGSEGV, as a store does, although floe.h promises `FLOE_INVALID_ARGUMENT` for calls. |

@@ -184,13 +184,20 @@ Future<> EtcdMember::watch_exit() {
 }
 
 Future<> EtcdMember::trim_files_periodically() {
+  co_await sleep_for(loop_, kTrimInterval);
   while (!failure_) {
-    co_await sleep_for(loop_, kTrimInterval);
+    is_preparing_ = true;  // The worker may create the reserve, so `stop` must not remove the directory meanwhile.
     Future<> trimmed = workers_.run<Ok>([directory = directory_] {
       maintain_reserve(directory);
       return trim_files(directory);
     });
-    co_await std::move(trimmed);
+    const Result<> result = co_await trimmed.as_result();
+    is_preparing_ = false;
+    preparation_ended_.notify_all();
+    if (!result) {
+      co_return result;
+    }
+    co_await sleep_for(loop_, kTrimInterval);
   }
   co_return Ok{};
 }
