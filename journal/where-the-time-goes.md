@@ -7,6 +7,10 @@ No single machine holds 2 TB, and on one machine all nodes share the processors,
 1. On 16 machines: what do a step, a checkpoint and a restore cost at a round trip of 2 ms, with gigabytes on each machine?
 2. With 2 TB: does the main job survive a checkpoint, an alarm, a power cut and two destroyed machines with its digest? In each
    phase, how far is it from the hardware's limit, what do the machines do, and why are the last ones last?
+3. On 16 machines: what is the ratio to MPI at that round trip, how long does 85 GB need to recover from a machine's death, and
+   does every completed cut survive power losses that drop unsynced writes? Processes on one kernel cannot lose those.
+4. With 2 TB again: does the restore reach full speed sooner once only the lost tasks move, and does the job also run with the
+   default deadline and a periodic checkpoint?
 
 ## The run with 2 TB
 
