@@ -13,6 +13,7 @@ import pytest
 from harness.cluster import Json, LocalCluster
 from harness.namespaces import NamespacedMachines
 from harness.processes import get_program, wait_until
+from harness.step_gate import StepGate
 from harness.ups import MockApcupsd, NutServer
 from harness.workload import run_workload, start_workload, start_workload_job
 
@@ -223,7 +224,9 @@ def test_the_ocean_model_survives_an_outage_with_nobody_present(tmp_path):
                 machines.start(node)
             machines.wait_for_active_nodes(5)
             output = tmp_path / "ocean.nc"
-            machines.run("run", "--name=ocean", "--tasks=5", "--background", "--", *model, "--output", output)
+            gate = StepGate(tmp_path, 3000)
+            command = [*gate.command_prefix, *model, "--output", output]
+            machines.run("run", "--name=ocean", "--tasks=5", "--background", "--", *command)
             wait_until(lambda: machines.get_status()["jobs"][0]["step_index"] >= 100, "the model runs")
 
             ups.set_status("OB")
@@ -236,6 +239,9 @@ def test_the_ocean_model_survives_an_outage_with_nobody_present(tmp_path):
             for node in (3, 1, 4, 2, 0):
                 machines.start(node)
                 time.sleep(0.3)
+            machines.wait_for_active_nodes(5)
+            assert 100 <= machines.get_status()["jobs"][0]["step_index"] < 6000
+            gate.open()
             wait_until(lambda: [job["state"] for job in machines.get_status().get("jobs", [])] == ["done"], "it ends")
             assert machines.get_status()["generation"] == 2
             log = machines.run("logs", "ocean").stdout
