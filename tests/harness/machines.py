@@ -77,8 +77,9 @@ class Machines:
     def run(
         self, *arguments: Argument, node: int = 0, exit_code: Optional[int] = 0
     ) -> "subprocess.CompletedProcess[str]":
-        """Runs `floe` on the machine of `node`."""
-        return run_floe("--cluster", self.get_directory(node), *arguments, exit_code=exit_code)
+        """Runs `floe` on the machine of `node`, in `directory`, which thus gets the undo logs of a job."""
+        command: list[Argument] = ["--cluster", self.get_directory(node), *arguments]
+        return run_floe(*command, exit_code=exit_code, working_directory=self.directory)
 
     def run_authority(self, *arguments: Argument) -> "subprocess.CompletedProcess[str]":
         return run_floe("--cluster", self.authority_directory, *arguments)
