@@ -30,6 +30,10 @@ floe_status run_api_call(Body body) {
 /// Fails with kInvalidArgument if `pointer` is null.
 Result<> check_not_null(const void* pointer, const char* parameter_name);
 
+/// For a parameter that receives `size` bytes. Also fails if they overlap a region that the process has opened
+/// read-only.
+Result<> check_output(const void* pointer, size_t size, const char* parameter_name);
+
 /// Copies `layout` to the fields of the same names in `request`.
 Result<> set_layout(auto& request, const floe_array_layout* layout) {
   FLOE_RETURN_IF_ERROR(check_not_null(layout, "layout"));

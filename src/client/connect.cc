@@ -9,6 +9,7 @@
 #include "base/groups.h"
 #include "client/cancellation_blocker.h"
 #include "client/client.h"
+#include "client/interception/space_pointers.h"
 #include "client/interception/system_calls.h"
 #include "client/retry.h"
 #include "client/space/space_mapping.h"
@@ -100,6 +101,17 @@ Result<> connect_client(const char* socket_path, floe_client** result) {
 }
 
 }  // namespace
+
+Result<> check_output(const void* pointer, size_t size, const char* parameter_name) {
+  FLOE_RETURN_IF_ERROR(check_not_null(pointer, parameter_name));
+  if (!is_in_space(pointer)) {
+    return Ok{};
+  }
+  const std::scoped_lock lock(connection_mutex);
+  const floe_client* client = process_client;
+  return client != nullptr ? client->protection.check_writable(pointer, size) : Ok{};
+}
+
 }  // namespace floe
 
 floe_status floe_connect(const char* socket_path, floe_client** client) {

@@ -78,6 +78,51 @@ def test_invalid_transfers_are_refused_with_no_effect(run_job):
     assert result.stdout.count("refused") in (2 * 4 * 3, 2 * 4 * 6)
 
 
+def test_calls_refuse_an_output_in_a_read_only_region(run_job, run_script, request):
+    prefix = request.node.callspec.id
+    run_script(f"""
+        client = floe.connect()
+        for name in ["first", "constants", "last"]:
+            client.open_array("{prefix}-" + name, 512)[:] = 1
+    """)
+    setup = f"""
+import ctypes
+from floe._library import library
+first, last = client.open_array("{prefix}-first"), client.open_array("{prefix}-last")
+address = client.open_array("{prefix}-constants", read_only=True).ctypes.data
+constants = np.ctypeslib.as_array((ctypes.c_double * 512).from_address(address))
+assert first.ctypes.data < address < last.ctypes.data
+def make_pair(start, end):
+    return np.lib.stride_tricks.as_strided(start, [2], [end.ctypes.data - start.ctypes.data])
+"""
+    run_job("""
+        for view in [constants[:2], make_pair(first, constants), make_pair(last, constants)]:
+            try:
+                task.exchange([(next, constants[:2])], [(previous, view)])
+                return floe.Step.FAILED
+            except floe.InvalidArgumentError as error:
+                assert "read-only" in str(error)
+        task.exchange([(next, constants[:2])], [(previous, make_pair(first, last))])
+
+        handle, index = client._mapping.handle, ctypes.byref(ctypes.c_uint32())
+        name, snapshot = b"PREFIX-constants", ctypes.c_void_p()
+        assert library.floe_open_snapshot(None, name, floe.NOW, ctypes.byref(snapshot)) == 0
+        for function, *arguments in [
+            (library.floe_allreduce, task._get_address(), address, 1, 0),
+            (library.floe_read_snapshot, snapshot, 0, address, 8),
+            (library.floe_open_snapshot, None, name, floe.NOW, address),
+            (library.floe_open_read_only_region, handle, name, None, address),
+            (library.floe_get_task_identity, handle, address, index),
+            (library.floe_get_task_identity, handle, index, address),
+            (library.floe_checkpoint, handle, address),
+            (library.floe_pin_cut, None, address),
+        ]:
+            assert function(*arguments) == 1 and b"read-only" in library.floe_get_last_error(), function.__name__
+        library.floe_close_snapshot(snapshot)
+        assert task.allreduce(1) == task.count
+    """.replace("PREFIX", prefix), setup)
+
+
 def test_different_counts_fail_the_job(run_job):
     step = """
         if task.index < 2:

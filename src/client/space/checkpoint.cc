@@ -6,7 +6,7 @@ namespace {
 
 Result<> take_checkpoint(floe_client* client, uint64_t* cut_id) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
-  FLOE_RETURN_IF_ERROR(check_not_null(cut_id, "cut_id"));
+  FLOE_RETURN_IF_ERROR(check_output(cut_id, sizeof(*cut_id), "cut_id"));
   if (has_run_task()) {
     return Error{ErrorCode::kInvalidArgument,
                  "floe_checkpoint cannot be called inside floe_run_task or after it: the checkpoint would wait for "

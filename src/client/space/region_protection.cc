@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "base/pages.h"
 #include "base/system_error.h"
 
@@ -14,7 +16,7 @@ auto find_overlapping_entries(auto& entries, uintptr_t address, size_t size) {
   if (first != entries.begin() && address - std::prev(first)->first < std::prev(first)->second.size) {
     --first;
   }
-  return std::pair(first, entries.lower_bound(address + size));
+  return std::pair(first, entries.lower_bound(address + std::min(size, UINTPTR_MAX - address)));
 }
 
 Result<> protect_region(uintptr_t address, size_t size, int protection) {
@@ -40,6 +42,7 @@ Result<> RegionProtection::record_open(const std::string& name, floe_region regi
     }
   }
   if (is_read_only) {
+    has_opened_read_only_ = true;
     FLOE_RETURN_IF_ERROR(protect_region(address, size, PROT_READ));
   }
   entries_[address] = {name, size, is_read_only};
@@ -47,12 +50,37 @@ Result<> RegionProtection::record_open(const std::string& name, floe_region regi
 }
 
 Result<> RegionProtection::check_writable(const void* address, size_t size) const {
+  if (size == 0 || !has_opened_read_only_) {
+    return Ok{};
+  }
   const std::scoped_lock lock(mutex_);
   for (auto [entry, end] = find_overlapping_entries(entries_, reinterpret_cast<uintptr_t>(address), size); entry != end;
        ++entry) {
     if (entry->second.is_read_only) {
       return make_error(ErrorCode::kInvalidArgument, "this client has opened region \"{}\" read-only",
                         entry->second.name);
+    }
+  }
+  return Ok{};
+}
+
+Result<> RegionProtection::check_writable(std::span<const floe_transfer> transfers) const {
+  if (!has_opened_read_only_) {
+    return Ok{};
+  }
+  for (const floe_transfer& transfer : transfers) {
+    if (transfer.count == 0 || transfer.size == 0) {
+      continue;
+    }
+    // A stride may be negative, and may skip a region. So the pieces are checked only if their extent fails.
+    const auto first = reinterpret_cast<uintptr_t>(transfer.address);
+    const uintptr_t last = first + (transfer.count - 1) * transfer.stride;
+    const uintptr_t start = std::min(first, last);
+    if (check_writable(reinterpret_cast<void*>(start), std::max(first, last) - start + transfer.size)) {
+      continue;
+    }
+    for (size_t index = 0; index < transfer.count; ++index) {
+      FLOE_RETURN_IF_ERROR(check_writable(reinterpret_cast<void*>(first + index * transfer.stride), transfer.size));
     }
   }
   return Ok{};

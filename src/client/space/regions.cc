@@ -15,7 +15,7 @@ Result<> open_region(floe_client* client, const char* name, size_t size, const f
                      bool is_read_only, floe_region* region) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
-  FLOE_RETURN_IF_ERROR(check_not_null(region, "region"));
+  FLOE_RETURN_IF_ERROR(check_output(region, sizeof(*region), "region"));
   wire::OpenRegionRequestT request{.name = name, .size = size};
   FLOE_RETURN_IF_ERROR(set_layout(request, layout));
   FLOE_RETURN_IF_ERROR(trap_inline_calls());

@@ -66,7 +66,7 @@ Result<std::unique_ptr<NodeConnection>> connect_to_node(const char* socket_path)
 }
 
 Result<> set_cut_pinned(const char* socket_path, uint64_t* cut_id, bool is_pinned) {
-  FLOE_RETURN_IF_ERROR(check_not_null(cut_id, "cut_id"));
+  FLOE_RETURN_IF_ERROR(check_output(cut_id, sizeof(*cut_id), "cut_id"));
   if (*cut_id == FLOE_NOW || (*cut_id == FLOE_LAST_CUT && !is_pinned)) {
     return make_error(ErrorCode::kInvalidArgument, "cut_id {} is not the id of a cut", *cut_id);
   }
@@ -90,7 +90,7 @@ Result<> set_cut_pinned(const char* socket_path, uint64_t* cut_id, bool is_pinne
 }
 
 Result<> open_snapshot(const char* socket_path, const char* name, uint64_t cut_id, floe_snapshot** result) {
-  FLOE_RETURN_IF_ERROR(check_not_null(static_cast<const void*>(result), "snapshot"));
+  FLOE_RETURN_IF_ERROR(check_output(static_cast<const void*>(result), sizeof(void*), "snapshot"));
   *result = nullptr;
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
   auto connection = connect_to_node(socket_path);
@@ -128,7 +128,7 @@ Result<Reply> call_snapshot_node(floe_snapshot& snapshot, const Request& request
 
 Result<> read_snapshot(floe_snapshot* snapshot, size_t offset, std::byte* destination, size_t size) {
   FLOE_RETURN_IF_ERROR(check_not_null(snapshot, "snapshot"));
-  FLOE_RETURN_IF_ERROR(check_not_null(destination, "destination"));
+  FLOE_RETURN_IF_ERROR(check_output(destination, size, "destination"));
   if (offset > snapshot->size || size > snapshot->size - offset) {
     return make_error(ErrorCode::kInvalidArgument, "cannot read {} bytes at offset {} of a snapshot of {} bytes", size,
                       offset, snapshot->size);

@@ -157,8 +157,8 @@ floe_status floe_run_task(floe_client* client, floe_step_function step, void* us
 
 floe_status floe_get_task_identity(const floe_client* client, uint32_t* task_index, uint32_t* task_count) {
   return floe::run_api_call([&]() -> floe::Result<> {
-    FLOE_RETURN_IF_ERROR(floe::check_not_null(task_index, "task_index"));
-    FLOE_RETURN_IF_ERROR(floe::check_not_null(task_count, "task_count"));
+    FLOE_RETURN_IF_ERROR(floe::check_output(task_index, sizeof(*task_index), "task_index"));
+    FLOE_RETURN_IF_ERROR(floe::check_output(task_count, sizeof(*task_count), "task_count"));
     const floe::Result<floe_task> task = floe::read_task_identity("floe_get_task_identity", client);
     FLOE_RETURN_IF_ERROR(task);
     *task_index = task->task_index;
@@ -214,6 +214,7 @@ floe_status floe_exchange(const floe_task* task, const floe_transfer* sends, siz
     FLOE_RETURN_IF_ERROR(send_count > 0 ? floe::check_not_null(sends, "sends") : floe::Ok{});
     FLOE_RETURN_IF_ERROR(receive_count > 0 ? floe::check_not_null(receives, "receives") : floe::Ok{});
     FLOE_RETURN_IF_ERROR(floe::check_task_running(task));
+    FLOE_RETURN_IF_ERROR(task->client->protection.check_writable({receives, receive_count}));
     return floe::get_task_state().runner.run_exchange({sends, send_count}, {receives, receive_count});
   });
 }
@@ -239,7 +240,7 @@ floe_status floe_barrier(const floe_task* task) {
 floe_status floe_allreduce(const floe_task* task, double* values, size_t count, floe_reduction reduction) {
   return floe::run_api_call([&]() -> floe::Result<> {
     if (count > 0) {
-      FLOE_RETURN_IF_ERROR(floe::check_not_null(values, "values"));
+      FLOE_RETURN_IF_ERROR(floe::check_output(values, count * sizeof(double), "values"));
     }
     if (static_cast<unsigned>(reduction) > FLOE_MAX) {
       return floe::make_error(floe::ErrorCode::kInvalidArgument, "reduction {} is not FLOE_SUM, FLOE_MIN or FLOE_MAX",
