@@ -8,3 +8,11 @@ end-to-end test for that kind of race: what happens on a machine that is 3 times
 | Test | What raced | What synchronizes now |
 |---|---|---|
 | `test_the_ocean_model_survives_an_outage_with_nobody_present` | 6,000 steps (about 1 s) against the UPS driver's and the node's polls (up to 2 s) | A `StepGate` at step 3,000 until the cluster serves again. The test also asserts that the restored job is mid-run. |
+| `test_a_flapping_supply_causes_one_freeze_and_an_operators_freeze_never_thaws` | Two changes through NUT's driver, against the 5 s after which the mains counts as stable | A mock server, which changes at once. The other tests of the file keep the real one. |
+| `test_freeze_that_interrupts_a_job_is_not_safe` | The region exists before any task is in its step. The flush had the last 0.8 s of the deadline. | It waits for the step's first write, and the flush has 2 s. |
+| `test_former_host_is_dropped_only_if_its_files_are_synced` | The node could sync between the count of unwritten pages and its death. | It is stopped before the count. |
+| `test_cut_at_a_yield_keeps_the_step_of_each_task`, `test_cut_inside_different_steps_interrupts_a_restartable_job` | The freeze, against the tasks that drift ahead of task 0 | They wait for the step count of every task. |
+| `test_drifting_job_stops_at_one_step_for_cuts_and_moves` | The detach and the freeze could stop the job at the same step. | It waits for a step between them. |
+| `test_balancing_does_not_pause_a_job_whose_program_was_rebuilt` | The rebuild, against the balancer's first move after 1 s | A `StepGate` until the rebuild |
+| `test_a_node_notifies_systemd_and_serves_the_metrics_that_the_alert_rules_use` | The scrape, against the first UPS reading and the measurement of the disks | It waits for `protected`. |
+| `test_node_without_descriptors_keeps_its_writes_and_its_disk` | The commands had to reach the node within the fault's 3 s. | The 3 s begin at the first logged failure. |

@@ -29,6 +29,13 @@ def read_step_counts(cluster, *options):
     return list(map(max, counts[::2], counts[1::2]))
 
 
+def wait_for_drift(cluster, step_index):
+    """Waits until task 0 is held in step `step_index`, and each other task is one step ahead of the previous one."""
+    cluster.wait_for_step("job", step_index)
+    expected_counts = list(range(step_index, step_index + TASK_COUNT))
+    wait_until(lambda: read_step_counts(cluster) == expected_counts, f"the step counts are {expected_counts}")
+
+
 @pytest.mark.parametrize("node_count", [1, 3])
 @pytest.mark.parametrize("arguments", [[], ["--in-place", "--allreduce-period=7"]])
 def test_tasks_see_their_neighbors_previous_step(cluster, node_count, arguments):
@@ -43,6 +50,7 @@ def test_drifting_job_stops_at_one_step_for_cuts_and_moves(cluster):
     start_job(cluster, "--step-seconds=0.005")
     wait_until(lambda: cluster.get_job("job")["step_index"] > 0 and len(set(read_step_counts(cluster))) > 2, "drift")
     cluster.run("detach", 2)
+    cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 1)  # The callbacks print different steps.
     assert cluster.run_json("freeze")["interrupted_jobs"] == []
     step_index = cluster.get_job("job")["step_index"]
     assert read_step_counts(cluster) == [step_index] * TASK_COUNT
@@ -59,7 +67,7 @@ def test_drifting_job_stops_at_one_step_for_cuts_and_moves(cluster):
 def test_cut_at_a_yield_keeps_the_step_of_each_task(cluster):
     cluster.create(3, checkpoint_interval="off")
     start_job(cluster, "--steps=1100", "--yield-step=1000")
-    cluster.wait_for_step("job", 1000)
+    wait_for_drift(cluster, 1000)
     assert cluster.run_json("freeze")["interrupted_jobs"] == []
     assert read_step_counts(cluster)[:3] == [1000, 1001, 1002]
     cluster.cut_power()
@@ -71,7 +79,7 @@ def test_cut_at_a_yield_keeps_the_step_of_each_task(cluster):
 def test_cut_inside_different_steps_interrupts_a_restartable_job(cluster):
     cluster.create(3, checkpoint_interval="off")
     start_job(cluster, "--stuck-step=1000")
-    cluster.wait_for_step("job", 1000)
+    wait_for_drift(cluster, 1000)
     assert cluster.run_json("freeze", "--deadline", "20s")["interrupted_jobs"] == ["job"]
 
 

@@ -8,7 +8,7 @@ import urllib.request
 from pathlib import Path
 
 from harness.machines import Machines
-from harness.processes import get_program, run_floe
+from harness.processes import get_program, run_floe, wait_until
 from harness.ups import MockApcupsd
 from harness.workload import run_workload
 
@@ -78,6 +78,7 @@ def test_a_node_notifies_systemd_and_serves_the_metrics_that_the_alert_rules_use
         assert systemd.recv(1024).startswith(b"READY=1\n")  # Without node 0.
         machines.start(0)
         machines.wait_for_active_nodes(2)
+        wait_until(lambda: machines.get_status()["protected"], "the cluster is protected")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         leader_text, other_text = (
             opener.open(f"http://{machines.get_host(node)}:{machines.port + 5}/metrics").read().decode()

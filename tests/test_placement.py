@@ -11,13 +11,14 @@ import sys
 import pytest
 
 from harness import get_program, wait_until
+from harness.step_gate import StepGate
 
 needs_cores = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs 2 cores")
 UNEVEN_WORK = ("--cpu-microseconds", 500, "--heavy-tasks", 4)
 
 
-def start_bands(cluster, task_count, *arguments, run_options=(), program=None):
-    command = [program or get_program("floe-bands"), *arguments]
+def start_bands(cluster, task_count, *arguments, run_options=(), program=None, command_prefix=()):
+    command = [*command_prefix, program or get_program("floe-bands"), *arguments]
     cluster.run("run", "--name", "bands", "--tasks", task_count, "--background", *run_options, "--", *command)
     cluster.wait_for_step("bands", 1)
 
@@ -110,8 +111,10 @@ def test_no_balance_keeps_the_placement(cluster):
 def test_balancing_does_not_pause_a_job_whose_program_was_rebuilt(cluster, tmp_path):
     cluster.create(2, cores_per_node=1, checkpoint_interval="off")
     program = shutil.copy(get_program("floe-bands"), tmp_path)
-    start_bands(cluster, 8, *UNEVEN_WORK, program=program)
+    gate = StepGate(tmp_path, 1)  # The balancer must not move the tasks before the rebuild.
+    start_bands(cluster, 8, *UNEVEN_WORK, program=program, command_prefix=gate.command_prefix)
     os.replace(shutil.copy("/bin/true", tmp_path), program)
+    gate.open()
     wait_until(lambda: "its tasks stay on their nodes" in cluster.format_logs(), "the home declines a move")
     run_steps(cluster, 10)
     assert cluster.get_job("bands")["state"] == "running"

@@ -93,6 +93,7 @@ def test_node_without_descriptors_keeps_its_writes_and_its_disk(cluster, ups_url
     run_workload(cluster, 1, "fill", seed=2, size="4MiB")
     initial_limit = limit_descriptors(cluster, 1, 3)
     commands = [cluster.start("verify"), cluster.start("checkpoint")]
+    wait_until(lambda: "Too many open files" in cluster.format_logs(line_count=1000), "node 1 lacks a descriptor")
     time.sleep(3)  # The duration of the fault.
     limit_descriptors(cluster, 1, initial_limit)
     for command in commands:

@@ -73,6 +73,7 @@ def test_former_host_is_dropped_only_if_its_files_are_synced(cluster, tmp_path):
     cluster.create(5, checkpoint_interval="off", node_timeout="5s")
     script = f"{WRITE_COMMAND} >{tmp_path}/result$FLOE_TASK_INDEX"
     cluster.run("run", "--name", "analysis", "--tasks", 5, "--on", "0-4", "--", "/bin/sh", "-c", script)
+    os.killpg(cluster.get_process_group(4), signal.SIGSTOP)  # It must not report a sync that follows the count.
     unwritten_page_count = count_unwritten_pages(tmp_path / "result4")
     cluster.kill_nodes(4)
 

@@ -14,7 +14,7 @@ from harness.cluster import Json, LocalCluster
 from harness.namespaces import NamespacedMachines
 from harness.processes import get_program, wait_until
 from harness.step_gate import StepGate
-from harness.ups import MockApcupsd, NutServer
+from harness.ups import MockApcupsd, MockUpsd, NutServer
 from harness.workload import run_workload, start_workload, start_workload_job
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
@@ -81,19 +81,21 @@ def test_only_the_battery_token_freezes(cluster, ups):
     wait_for_status(cluster, state="frozen")
 
 
-def test_a_flapping_supply_causes_one_freeze_and_an_operators_freeze_never_thaws(cluster, ups):
-    cluster.create(3, ups=ups.url, checkpoint_interval="off")
-    ups.set_status("OB")
-    wait_for_status(cluster, state="frozen", last_cut=1)
-    for status in ("OL", "OB") * 3:
-        ups.set_status(status)
-        wait_for_ups(cluster, status=status)
-        assert cluster.get_status()["state"] == "frozen"
-    cluster.run("freeze")
-    ups.set_status("OL")
-    assert_state_lasts(cluster, "frozen", 8)
-    cluster.run("thaw")
-    wait_for_status(cluster, state="running", last_cut=1)
+def test_a_flapping_supply_causes_one_freeze_and_an_operators_freeze_never_thaws(cluster):
+    # The mains must fail again within the 5 s after which it counts as stable, and NUT's driver adds its own delay.
+    with MockUpsd({"ups.status": "OL", "battery.runtime": "600", "battery.charge": "100"}) as ups:
+        cluster.create(3, ups=ups.url, checkpoint_interval="off")
+        ups.variables["ups.status"] = "OB"
+        wait_for_status(cluster, state="frozen", last_cut=1)
+        for status in ("OL", "OB") * 3:
+            ups.variables["ups.status"] = status
+            wait_for_ups(cluster, status=status)
+            assert cluster.get_status()["state"] == "frozen"
+        cluster.run("freeze")
+        ups.variables["ups.status"] = "OL"
+        assert_state_lasts(cluster, "frozen", 8)
+        cluster.run("thaw")
+        wait_for_status(cluster, state="running", last_cut=1)
 
 
 def test_silence_is_reported_and_does_not_end_an_outage(cluster, ups):

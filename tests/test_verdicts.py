@@ -77,9 +77,9 @@ def test_power_on_uses_the_disks_of_dropped_nodes(cluster):
 
 def test_freeze_that_interrupts_a_job_is_not_safe(cluster):
     cluster.create(3)
-    start_workload_job(cluster, "slow", 3, "dirty", size="1MiB", steps=2, step_seconds=600)
-    wait_until(lambda: cluster.get_status()["regions"], "the tasks run")
-    assert cluster.run_json("freeze", "--deadline", "4s")["interrupted_jobs"] == ["slow"]
+    start_workload_job(cluster, "slow", 3, "dirty", size="1MiB", steps=2, rate=100)  # It never ends a step.
+    wait_until(lambda: cluster.get_status()["dirty_bytes"] > 0, "the job is in its step")
+    assert cluster.run_json("freeze", "--deadline", "10s")["interrupted_jobs"] == ["slow"]
     verdict = cluster.run("status").stdout.splitlines()[0]
     assert verdict.startswith("UNPROTECTED") and "job slow interrupted" in verdict
     assert not cluster.get_status()["protected"]
