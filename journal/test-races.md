@@ -16,3 +16,14 @@ end-to-end test for that kind of race: what happens on a machine that is 3 times
 | `test_balancing_does_not_pause_a_job_whose_program_was_rebuilt` | The rebuild, against the balancer's first move after 1 s | A `StepGate` until the rebuild |
 | `test_a_node_notifies_systemd_and_serves_the_metrics_that_the_alert_rules_use` | The scrape, against the first UPS reading and the measurement of the disks | It waits for `protected`. |
 | `test_node_without_descriptors_keeps_its_writes_and_its_disk` | The commands had to reach the node within the fault's 3 s. | The 3 s begin at the first logged failure. |
+| `test_job_equals_the_reference_after_cuts_and_a_detach` | The job could end before the faults, and the test then passed without testing them. | A `StepGate` at half of the steps. The test asserts that the restored job is mid-run. |
+| The three-dimensional jobs of tests/test_ocean.py that survive faults or a backup | About 60 s of delayed exchanges, against up to 27 s of faults | From step 100 on, each exchange waits 3 s until the last fault. |
+
+These keep a race, since the time is what they assert, or the margin is wide. The load average was 50 to 110 on 32 cores.
+
+| Test | Limit | Measured |
+|---|---|---|
+| `test_a_laptop_that_wrote_two_seconds_ago_falls_silent` | The documented 2 s | Its manifest is published after 0.56 to 0.97 s (28 runs). |
+| `test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds` | 7.5 s | 5.86 to 6.04 s (25 runs), nearly all of it timers |
+| `test_ocean_is_bit_identical_after_balancing` | A task moves before step 1,400. Later steps get more competitors. | Step 167 to 230 (6 runs) |
+| `test_interrupted_restart_leaves_every_node_active` | The restarted nodes must miss a timeout of 50 ms. | The whole restart takes 0.72 to 0.96 s (4 runs). |

@@ -9,18 +9,21 @@ import pytest
 
 from harness import get_program, wait_until
 from harness.mpi import IsolatedCluster
+from harness.step_gate import INCLUDE_DIRECTORY, StepGate
 
 RELIEF = Path("/usr/share/ferret-vis/data/etopo120.cdf")
 WINDS = RELIEF.with_name("coads_climatology.cdf")
 CLIMATOLOGY = RELIEF.with_name("levitus_climatology.cdf")
 
-# With 20 exchanges in each, a step takes at least 0.2 s while the file "slow" exists.
+# Delays each exchange while the file "slow" exists. Steps 100 to 300 then take longer than a test may.
 SLOW_EXCHANGE = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <floe/floe.h>
 #include <unistd.h>
-int floe_exchange(void* task, void* sends, size_t send_count, void* receives, size_t receive_count) {
-  if (access("slow", F_OK) == 0) usleep(60000);
+floe_status floe_exchange(const floe_task* task, const floe_transfer* sends, size_t send_count,
+                          const floe_transfer* receives, size_t receive_count) {
+  if (access("slow", F_OK) == 0) usleep(task->step_index < 100 ? 60000 : 3000000);
   return ((typeof(&floe_exchange))dlsym(RTLD_NEXT, "floe_exchange"))(task, sends, send_count, receives, receive_count);
 }
 """
@@ -34,8 +37,8 @@ def make_command(output_path, refinement, step_count, level_count=0):
 
 def make_slow_command(directory, step_count):
     """The three-dimensional model, which is slow until the file "slow" is removed."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", directory / "slow.so"], input=SLOW_EXCHANGE, text=True,
-                   check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", f"-I{INCLUDE_DIRECTORY}", "-xc", "-", "-o", directory / "slow.so"],
+                   input=SLOW_EXCHANGE, text=True, check=True)
     (directory / "slow").touch()
     return ["env", f"--chdir={directory}", f"LD_PRELOAD={directory / 'slow.so'}",
             *make_command(directory / "job.nc", 1, step_count, 5)]
@@ -53,7 +56,8 @@ def run_reference(*arguments):
 @pytest.mark.parametrize("refinement, step_count", [(1, 5001), (5, 1500), (2, 0)])
 def test_job_equals_the_reference_after_cuts_and_a_detach(cluster, tmp_path, refinement, step_count):
     cluster.create(4)
-    command = make_command(tmp_path / "job.nc", refinement, step_count)
+    gate = StepGate(tmp_path, step_count // 2)
+    command = [*gate.command_prefix, *make_command(tmp_path / "job.nc", refinement, step_count)]
     cluster.run("run", "--name=ocean", "--tasks=7", "--background", "--", *command)
     cluster.run("checkpoint")
     cluster.wait_for_step("ocean", step_count // 20)
@@ -63,6 +67,8 @@ def test_job_equals_the_reference_after_cuts_and_a_detach(cluster, tmp_path, ref
     cluster.cut_power()
     cluster.power_on()
     cluster.run("checkpoint")
+    assert step_count == 0 or cluster.get_job("ocean")["step_index"] < step_count
+    gate.open()
     expected_digest = run_reference(tmp_path / "reference.nc", refinement, step_count)
     cluster.run("wait", "ocean")
     assert parse_digest(cluster.run("logs", "ocean").stdout) == expected_digest
