@@ -103,4 +103,4 @@ frames at 400 MB/s, not 73. The rest is the cost of their fresh memory.
 | floe-ocean on ETOPO5 with 16 levels, 48 tasks and 40 steps, after each run of its MPI twin under `floe mpirun` | 4.84, 4.69 and 4.11 steps/s against 5.00, 4.16 and 5.53, with equal digests. The ratios are 0.97, 1.13 and 0.74. |
 | A checkpoint of 85 GB, with steps of 1.4 s | It took 14 s, and stalled one step for 13 s. On healthy machines the tasks waited for copies of their pages for 6 s, and on one with stolen time for 12 s. |
 | A machine is destroyed under that job | From the node timeout until full speed 52 s: 3 for the rollback, 10 for the reload, and 37 for the first step, in which moved tasks waited for pages. |
-| 10 power losses of all machines, each of which dropped the unsynced writes | One followed a freeze, and restored all 18,122 acknowledged writes. One fell among plain writes, and restored an exact prefix of them. Eight fell at random among checkpoints every 3 s, and each restored the last completed one. The job that ran through the first four of those printed the digest of an uninterrupted run. |
+| 10 power losses of all machines, each of which dropped the unsynced writes | One followed a freeze, and restored all 18,122 acknowledged writes. One fell among plain writes, and restored an exact prefix of them. Eight fell at random among checkpoints every 3 s, and each restored the last completed one. A job that ran through at least three of those printed the digest of an uninterrupted run. |
