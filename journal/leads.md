@@ -21,7 +21,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Rebuild | On a loaded machine `test_status_follows_the_rebuild_of_dropped_nodes` failed in 1 of 8 runs: on disks that had slowed to 200 kB/s every read exceeded its 15 s, and the rebuild made no progress. Fragments then had 1 MiB, and now have half that again. That this ends the stall is not shown. |
 | Speed | Two of three benchmark series exceeded their 40 s during Jacobi in place with no binding, and none of three did before the nodes' polling changed. Six further runs of that case took 9 s each. |
 | Exchange | A receive into a read-only region raises SIGSEGV, as a store does, although floe.h promises `FLOE_INVALID_ARGUMENT` for calls. |
-| Writeback | On an overloaded machine `test_only_cold_pages_are_written_back` once stored twice the bytes of its cold pages. 24 further runs passed. A node's limit is 64 pages until its link is probed, which would explain a write of the hot pages. |
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. It was [probably no hang](halos-in-place.md#the-floor-and-the-second-round): 443 smaller runs had none. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |

@@ -194,3 +194,5 @@ The other changes are stricter, move code, or follow a fix that changed the righ
 | `ThawEndsAndALaterRestoreIsNotAffected` loses its nodes after the restore has begun (L360). | Its assertions are unchanged. The former scenario is a new test, which requires a refusal that discards nothing. |
 | `FormationOfALargeClusterIsSealedBeyondOneRack` shares its body with a second case (L320). | It counts only participants' seals, against the same bound. |
 | Two tests of Btrfs quotas use 64 MiB for 32, and fill 280 MiB for 200 (L330). | etcd's share of the quota fell, so more must fit, and a shortage begins later. |
+| `test_no_node_exceeds_its_limit` compares a sample with the highest limit so far, and reads the disks after a status ([races](test-races.md)). | A limit can rise and fall between two statuses, which failed it once. The highest ratio of 15 runs is still 0.88 to 1.00. Only the node's own `dirty_overrun_bytes` now shows a write beyond a lowered limit. |
+| `test_only_cold_pages_are_written_back` no longer bounds the size of the files. | It requires every cold page and no hot page on the disks. With two slow disks of six, the cold pages alone take 2.5 times their size. |

@@ -1,19 +1,28 @@
 """The cores of nodes and of their tasks."""
 
 import os
+import tempfile
 
 import pytest
 
 from harness import wait_until
 
 CALLER_CORES = os.sched_getaffinity(0)
-PRINT_CORES = ("/usr/bin/python3", "-c", "import os, time; print(*os.sched_getaffinity(0)); time.sleep(1)")
+# The end of a task would give its cores to the others, so each waits until all have printed.
+PRINT_CORES = """
+import os, sys, time
+print(*os.sched_getaffinity(0))
+os.mkdir(os.path.join(sys.argv[1], os.environ["FLOE_TASK_INDEX"]))
+while len(os.listdir(sys.argv[1])) < int(sys.argv[2]):
+    time.sleep(0.01)
+"""
 
 pytestmark = pytest.mark.skipif(len(CALLER_CORES) < 4, reason="needs 4 cores")
 
 
 def list_task_cores(cluster, task_count, *run_options):
-    output = cluster.run("run", "--name", "cores", "--tasks", task_count, *run_options, "--", *PRINT_CORES).stdout
+    command = ["/usr/bin/python3", "-c", PRINT_CORES, tempfile.mkdtemp(dir=cluster.directory), task_count]
+    output = cluster.run("run", "--name", "cores", "--tasks", task_count, *run_options, "--", *command).stdout
     return [set(map(int, line.split())) for line in output.splitlines()]
 
 

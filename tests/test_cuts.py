@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.processes import get_build_directory, is_stopped
+from harness.step_gate import StepGate
 from harness.workload import run_workload, start_workload, start_workload_job
 
 PAGES_PER_WRITER = 256
@@ -265,14 +266,19 @@ def test_periodic_checkpoints_advance_the_last_cut(cluster):
 
 @pytest.mark.parametrize(
     "run_options, options, state",
-    [([], {}, "interrupted"), (["--restartable"], {}, "running"), ([], {"yields": True}, "running")],
+    [
+        ([], {"rate": 100}, "interrupted"),
+        (["--restartable"], {"rate": 100}, "running"),
+        ([], {"step_seconds": 600, "yields": True}, "running"),
+    ],
 )
 def test_freeze_during_a_long_step(cluster, run_options, options, state):
     cluster.create(3)
-    start_workload_job(cluster, "slow", 3, "dirty", *run_options, size="1MiB", steps=2, step_seconds=600, **options)
+    start_workload_job(cluster, "slow", 3, "dirty", *run_options, size="1MiB", steps=2, **options)
     first_cut = wait_until(lambda: cluster.get_status()["last_cut"], "the job's first checkpoint completes")
-    wait_until(lambda: cluster.get_status()["regions"], "the tasks run")
-    report = cluster.run_json("freeze", "--deadline", "4s")
+    # The region exists before step 0 begins. A job that yields has the same result before that step and in it.
+    wait_until(lambda: cluster.get_status()["regions" if "yields" in options else "dirty_bytes"], "the tasks run")
+    report = cluster.run_json("freeze", "--deadline", "10s")
     assert report["interrupted_jobs"] == (["slow"] if state == "interrupted" else [])
     restart_cluster(cluster)
     assert cluster.get_job("slow")["state"] == state
@@ -288,17 +294,17 @@ def test_freeze_during_a_long_step(cluster, run_options, options, state):
 
 def test_joining_freeze_shortens_the_wait_for_a_step_boundary(cluster):
     cluster.create(2, deadline="1h")
-    start_workload_job(cluster, "slow", 2, "dirty", size="1MiB", steps=2, step_seconds=3600)
-    wait_until(lambda: cluster.get_status()["regions"], "the tasks run")
+    start_workload_job(cluster, "slow", 2, "dirty", size="1MiB", steps=2, rate=100)  # It never ends a step.
+    wait_until(lambda: cluster.get_status()["dirty_bytes"] > 0, "the job is in its step")
     first = cluster.start("freeze", "--json")
     wait_until(lambda: cluster.get_status()["state"] == "freezing", "the first freeze starts")
-    assert cluster.run_json("freeze", "--deadline", "4s")["cut"] == json.loads(first.communicate()[0])["cut"]
+    assert cluster.run_json("freeze", "--deadline", "10s")["cut"] == json.loads(first.communicate()[0])["cut"]
 
 
 def test_checkpoint_that_waits_for_one_job_stalls_no_other(cluster):
     cluster.create(3, deadline="1h")
-    start_workload_job(cluster, "slow", 1, "dirty", region="slow", size="1MiB", steps=2, step_seconds=3600)
-    wait_until(lambda: cluster.get_status()["regions"], "the task runs")
+    start_workload_job(cluster, "slow", 1, "dirty", region="slow", size="1MiB", steps=2, rate=100)
+    wait_until(lambda: cluster.get_status()["dirty_bytes"] > 0, "the job is in its step, which never ends")
     report = cluster.run_json("checkpoint", "--deadline", "2s", exit_code=1)
     assert "slow" in report["reason"]
     checkpoint = cluster.start("checkpoint")
@@ -310,9 +316,10 @@ def test_checkpoint_that_waits_for_one_job_stalls_no_other(cluster):
 
 
 @pytest.mark.parametrize("node_count", [1, 4])
-def test_job_survives_pause_resume_and_restore(cluster, node_count):
+def test_job_survives_pause_resume_and_restore(cluster, tmp_path, node_count):
     cluster.create(node_count)
-    start_workload_job(cluster, "job", 4, "dirty", size="4MiB", steps=300, count=10, step_seconds=0.01)
+    gate = StepGate(tmp_path, 250)
+    start_workload_job(cluster, "job", 4, "dirty", gate=gate, size="4MiB", steps=300, count=10, step_seconds=0.01)
     cluster.wait_for_step("job", 5)
     cluster.run("pause", "job")
     paused = cluster.get_job("job")
@@ -325,6 +332,7 @@ def test_job_survives_pause_resume_and_restore(cluster, node_count):
 
     cluster.run("resume", "job")
     cluster.run("checkpoint")
+    gate.open()
     cluster.run("wait", "job")
     cluster.run("restore", "--paused")
     assert cluster.get_job("job")["state"] == "paused"

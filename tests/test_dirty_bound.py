@@ -3,7 +3,7 @@
 import pytest
 
 from harness.cluster import LocalCluster
-from harness.dirty_load import Writers, get_segment_sizes, sample_dirty_bytes
+from harness.dirty_load import Writers, count_stored_pages, get_segment_sizes, read_block_heads, sample_dirty_bytes
 from harness.processes import wait_until
 from harness.workload import PAGE_SIZE, run_workload, start_workload_job
 
@@ -131,17 +131,21 @@ def test_status_explains_a_throttled_job(slow_cluster: LocalCluster) -> None:
 
 def test_only_cold_pages_are_written_back(cluster: LocalCluster) -> None:
     cluster.create(NODE_COUNT, checkpoint_interval="off")
+    cluster.disable_features("compression")
     page_count = 2000
+    cold_range = {"region": "cold", "first_page": page_count}  # The contents of a page depend on its index.
     hot_writers = Writers(cluster, {1: page_count}, rate=page_count)
-    run_workload(cluster, 2, "dirty", region="cold", size=page_count * PAGE_SIZE, count=page_count)
+    run_workload(cluster, 2, "dirty", **cold_range, size=2 * page_count * PAGE_SIZE, count=page_count)
     wait_until(lambda: cluster.get_status()["nodes"][2]["dirty_bytes"] == 0, "the cold pages are clean")
-    assert sum(get_segment_sizes(cluster).values()) < 2 * page_count * PAGE_SIZE, cluster.get_status()
+    # The total size would depend on the load: stripes that avoid slow disks are narrower, and have more parity.
+    blocks = [read_block_heads(path, size) for path, size in get_segment_sizes(cluster).items()]
+    assert [count_stored_pages(blocks, first_page, page_count) for first_page in (0, page_count)] == [0, page_count]
     assert cluster.run_json("freeze")["flushed_bytes"] == page_count * PAGE_SIZE
     counts = hot_writers.kill()
     cluster.cut_power()
     cluster.power_on()
     hot_writers.verify(counts)
-    assert run_workload(cluster, 0, "verify", region="cold")["versions"] == [page_count]
+    assert run_workload(cluster, 0, "verify", **cold_range)["versions"] == [page_count]
 
 
 def test_invalid_configuration_leaves_the_node_running(cluster: LocalCluster) -> None:

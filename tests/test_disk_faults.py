@@ -297,7 +297,9 @@ def test_pages_that_are_corrupt_on_three_disks_are_never_served(cluster, tmp_pat
 def test_detach_does_not_hide_an_old_disk(cluster, tmp_path):
     cluster.create(NODE_COUNT, checkpoint_interval="off")
     cluster.run("checkpoint")
+    cluster.pause_nodes(2)  # A running node renames files during the copy.
     shutil.copytree(cluster.get_disk_directory(2), tmp_path / "old", ignore=shutil.ignore_patterns("etcd"))
+    cluster.resume_nodes(2)
     run_workload(cluster, 1, "fill", size="32MiB")
     cluster.run("down")
     cluster.wipe_disks(2)

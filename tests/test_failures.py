@@ -9,9 +9,11 @@ import pytest
 from harness.cluster import LocalCluster
 from harness.membership import list_nodes
 from harness.processes import wait_until
+from harness.step_gate import StepGate
 from harness.workload import run_workload, start_workload, start_workload_job
 
 NODE_TIMEOUT_SECONDS = 5
+TASK_COUNT = 6
 STEP_COUNT = 300
 WRITES_PER_STEP = 4
 
@@ -20,17 +22,19 @@ def create_cluster(cluster: LocalCluster, node_count: int = 6) -> None:
     cluster.create(node_count, node_timeout=f"{NODE_TIMEOUT_SECONDS}s")
 
 
-def start_job(cluster: LocalCluster, task_count: int = 6) -> None:
-    start_workload_job(
-        cluster, "job", task_count, "dirty", size="3MiB", steps=STEP_COUNT, count=WRITES_PER_STEP, step_seconds=0.01
-    )
+def start_job(cluster: LocalCluster) -> StepGate:
+    gate = StepGate(cluster.directory, STEP_COUNT - 50)
+    options = {"size": "3MiB", "steps": STEP_COUNT, "count": WRITES_PER_STEP, "step_seconds": 0.01}
+    start_workload_job(cluster, "job", TASK_COUNT, "dirty", gate=gate, **options)
     cluster.wait_for_step("job", 20)
+    return gate
 
 
-def check_job_result(cluster: LocalCluster, node: int, task_count: int = 6) -> None:
+def check_job_result(cluster: LocalCluster, gate: StepGate, node: int) -> None:
+    gate.open()
     cluster.run("wait", "job")
-    versions = run_workload(cluster, node, "verify", slices=task_count)["versions"]
-    assert versions == [STEP_COUNT * WRITES_PER_STEP] * task_count
+    versions = run_workload(cluster, node, "verify", slices=TASK_COUNT)["versions"]
+    assert versions == [STEP_COUNT * WRITES_PER_STEP] * TASK_COUNT
 
 
 def wait_for_state(cluster: LocalCluster, state: str, generation: int) -> None:
@@ -48,20 +52,20 @@ def get_node_state(cluster: LocalCluster, node: int) -> str:
 @pytest.mark.parametrize("node", [0, 5], ids=["leader", "other"])
 def test_pause_shorter_than_node_timeout_costs_only_time(cluster, node):
     cluster.create(6, node_timeout="60s")
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.pause_nodes(node)
     time.sleep(8)  # Longer than a lease.
     cluster.resume_nodes(node)
-    check_job_result(cluster, node)
+    check_job_result(cluster, gate, node)
     assert cluster.get_status()["generation"] == 1
 
 
 @pytest.mark.parametrize("nodes", [(5,), (0,), (0, 1)], ids=["other", "leader", "two controllers"])
 def test_killed_nodes_roll_a_job_back(cluster, nodes):
     create_cluster(cluster, 7)
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.kill_nodes(*nodes)
-    check_job_result(cluster, 3)
+    check_job_result(cluster, gate, 3)
     status = cluster.get_status()
     assert status["generation"] == 2
     assert [node["id"] for node in status["nodes"] if node["dropped"]] == list(nodes)
@@ -76,7 +80,7 @@ def test_killed_nodes_roll_a_job_back(cluster, nodes):
 def test_job_can_be_rolled_back_only_to_a_cut_that_holds_it(cluster):
     cluster.create(6, node_timeout=f"{NODE_TIMEOUT_SECONDS}s", checkpoint_interval="off")
     cluster.run("checkpoint")
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.pause_nodes(5)
     wait_for_state(cluster, "degraded", 1)
     cluster.resume_nodes(5)
@@ -85,25 +89,25 @@ def test_job_can_be_rolled_back_only_to_a_cut_that_holds_it(cluster):
     cluster.run("checkpoint")
     cluster.kill_nodes(5)
     wait_for_state(cluster, "running", 2)
-    check_job_result(cluster, 3)
+    check_job_result(cluster, gate, 3)
 
 
 def test_node_that_wakes_after_the_rollback_joins_again(cluster):
     create_cluster(cluster)
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.pause_nodes(5)
     wait_for_state(cluster, "running", 2)
     cluster.resume_nodes(5)
     wait_until(lambda: get_node_state(cluster, 5) == "active", "node 5 joins")
-    check_job_result(cluster, 5)
+    check_job_result(cluster, gate, 5)
 
 
 def test_restarted_majority_of_controllers_forms_a_new_ensemble(cluster):
     create_cluster(cluster)
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.kill_nodes(0, 1, 2)
     cluster.run("up", "--node", "0-2")
-    check_job_result(cluster, 0)
+    check_job_result(cluster, gate, 0)
 
 
 def test_plain_write_is_never_rolled_back_without_the_operator(cluster):
@@ -199,7 +203,7 @@ def test_clients_stall_while_only_their_node_process_is_stopped(cluster):
 
 def test_frozen_cluster_waits_for_its_machines(cluster):
     create_cluster(cluster)
-    start_job(cluster)
+    gate = start_job(cluster)
     cluster.run("freeze")
     cluster.kill_nodes(4, 5)
     time.sleep(NODE_TIMEOUT_SECONDS + 3)
@@ -207,4 +211,4 @@ def test_frozen_cluster_waits_for_its_machines(cluster):
     assert (status["state"], status["generation"]) == ("frozen", 1)
     cluster.run("up", "--node", "4-5")
     cluster.run("thaw")
-    check_job_result(cluster, 4)
+    check_job_result(cluster, gate, 4)

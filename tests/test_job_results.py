@@ -191,7 +191,8 @@ def test_lost_output_makes_run_fail(cluster, write_model, tmp_path):
 def test_reader_misses_no_output_of_steps_that_are_repeated(cluster, write_model, tmp_path):
     cluster.create(3)
     statement = "task.step_index == 2 and print('generation', client.generation)"
-    reader = cluster.start("run", *write_model(statement=statement + "; task.step_index == 3 and time.sleep(2)"))
+    statement += "; task.step_index == 3 and client.generation == 1 and time.sleep(1000)"
+    reader = cluster.start("run", *write_model(statement=statement))
     wait_for_tasks(tmp_path)
     cut = cluster.run_json("checkpoint")["cut"]
     (tmp_path / "continue").touch()

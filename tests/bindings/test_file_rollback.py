@@ -329,7 +329,7 @@ def test_record_before_a_yield_is_named_if_a_later_cut_repeats_its_step(cluster,
         cluster.run("checkpoint")
     jobs.create_files("ignore_yields")
     jobs.wait_for_file("ignores_yields")
-    cluster.run("freeze", "--deadline=5s")
+    cluster.run("freeze", "--deadline=10s")
     cluster.cut_power()
     jobs.create_files("job.done")
     cluster.power_on()

@@ -152,7 +152,7 @@ def test_death_of_the_host_of_a_finished_task_defeats_no_freeze(cluster, jobs):
     # The count comes from heartbeats, so it can still be the 0 from before the task's start.
     wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 1, "the status shows the task on node 5")
     jobs.create_files("finish")
-    wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 0, "the task on node 5 ends", timeout=10)
+    wait_until(lambda: cluster.get_status()["nodes"][5]["task_count"] == 0, "the task on node 5 ends")
     cluster.kill_nodes(5)
     jobs.create_files("continue")
     assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"

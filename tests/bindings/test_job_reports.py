@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import get_program
+from harness.groups import list_processes
 
 
 @pytest.mark.parametrize("redirection", [">&-", ">/dev/full"])
@@ -44,7 +45,7 @@ def test_commands_for_a_crashed_job_continue_the_other_jobs(cluster, jobs):
         jobs.start_job(name, "--tasks=1")
     cluster.run("pause", "idle")
     cluster.run("checkpoint")
-    os.kill(cluster.run_json("tasks", "model")["tasks"][0]["pid"], signal.SIGKILL)
+    os.kill(list_processes(cluster, "model")[0][1], signal.SIGKILL)
     for line in cluster.run("wait", "model", exit_code=1).stderr.splitlines():
         if line.startswith("  floe "):
             cluster.run(*line.split()[1:])
@@ -60,7 +61,7 @@ def test_removed_job_stays_removed_and_its_region_is_named(cluster, jobs):
 
     assert "floe cancel job" in cluster.run("remove", "job", exit_code=1).stderr
     assert get_former_user() is None
-    os.kill(cluster.run_json("tasks", "job")["tasks"][0]["pid"], signal.SIGKILL)
+    os.kill(list_processes(cluster, "job")[0][1], signal.SIGKILL)
     cluster.run("wait", "job", exit_code=1)
     assert get_former_user() == "failed job job"
     assert "left by failed job job" in cluster.run("status").stdout

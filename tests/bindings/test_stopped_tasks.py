@@ -86,6 +86,7 @@ def test_only_the_last_process_of_a_task_is_done(installation, cluster, tmp_path
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command, marker)
     cluster.wait_for_step("job", 1)
     cluster.run("detach", 3)
+    cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 2)  # A pause kills a process that is starting.
     cluster.run("pause", "job")
     marker.touch()
     cluster.run("resume", "job")

@@ -49,7 +49,7 @@ FILTER_NOTICE = (
     "floe: the shutdown has ended a filter of this task's output, so that filter's files lack the following lines"
 )
 
-# Task 0 stays in step 5 until its node has got SIGTERM.
+# Task 0 stays in step 5 until its node has got SIGTERM, and the test has signalled every other process.
 MODEL = textwrap.dedent("""
     import os, sys, time
     import floe
@@ -57,7 +57,7 @@ MODEL = textwrap.dedent("""
     def run_step(task):
         if task.step_index == 5:
             open(sys.argv[1], "w")
-            while not os.path.exists(os.environ["FLOE_EXIT_MARKER"]):
+            while not all(map(os.path.exists, [os.environ["FLOE_EXIT_MARKER"], sys.argv[1] + ".continue"])):
                 time.sleep(0.01)
             time.sleep(0.1)
         print(task.step_index, "x" * 100_000, flush=True)
@@ -85,6 +85,7 @@ def test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task(installation, c
 
     wait_until(lambda: marker.exists() and len(list_lines()) == 10, "the output of steps 0 to 4 arrives")
     cluster.signal_machines(signal.SIGTERM, 3)
+    marker.with_suffix(".continue").touch()
     cluster.run("wait", "job")
     expected_lines = [line for index in range(21) for line in (f"{index} output", f"error {index}")]
     assert list_lines() == sorted(expected_lines + [FILTER_NOTICE] * ("cat" in script))
@@ -97,6 +98,7 @@ def test_sigterm_to_a_node_group_keeps_the_file_of_an_output_filter_whole(instal
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--on=3", "--background", "--", *command)
     wait_until(marker.exists, "the task is in step 5")
     os.killpg(cluster.get_process_group(3), signal.SIGTERM)
+    marker.with_suffix(".continue").touch()
     cluster.run("wait", "job")
     assert [line.split()[0] for line in log.read_text().splitlines()] == [str(index) for index in range(21)]
 

@@ -1,6 +1,9 @@
 """Runs campaign_job and checks its output against a computation that does not use Floe."""
 
+from collections.abc import Sequence
+
 from harness import LocalCluster, get_program
+from harness.processes import Argument
 
 TASK_COUNT = 6
 MULTIPLIER = 6364136223846793005
@@ -16,9 +19,9 @@ def compute_expected_lines(step_count: int) -> list[str]:
     return [f"{index} {value}" for index, value in enumerate(values)]
 
 
-def start_job(cluster: LocalCluster, name: str, step_count: int) -> None:
+def start_job(cluster: LocalCluster, name: str, step_count: int, command_prefix: Sequence[Argument] = ()) -> None:
     options = [f"--name={name}", f"--tasks={TASK_COUNT}", "--restartable", "--background"]
-    cluster.run("run", *options, "--", get_program("campaign_job"), step_count, timeout=60)
+    cluster.run("run", *options, "--", *command_prefix, get_program("campaign_job"), step_count, timeout=60)
     cluster.wait_for_step(name, 2)
 
 

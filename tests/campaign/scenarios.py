@@ -3,12 +3,16 @@
 import concurrent.futures
 import contextlib
 import random
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 from campaign.job import check_job_result, start_job
 from campaign.target import Target
 from harness.cluster import Json
+from harness.processes import Argument
+from harness.step_gate import StepGate
 
 DEADLINE_SECONDS = 30.0
 JOB_STEP_COUNT = 200
@@ -37,12 +41,14 @@ class Round:
         time.sleep(self._random.uniform(0.05, 0.5))
 
     @contextlib.contextmanager
-    def _run_job(self, probability: float, step_count: int = JOB_STEP_COUNT) -> Iterator[None]:
+    def _run_job(
+        self, probability: float, step_count: int = JOB_STEP_COUNT, command_prefix: Sequence[Argument] = ()
+    ) -> Iterator[None]:
         """With `probability`, runs a job that must give the right result after the body."""
         has_job = self._random.random() < probability
         if has_job:
             self._target.log_message(f"start job {self._name}")
-            start_job(self._target.cluster, self._name, step_count)
+            start_job(self._target.cluster, self._name, step_count, command_prefix)
             self._target.save_checkpoint()  # A restore to an earlier cut would remove the job.
         yield
         if has_job:
@@ -217,9 +223,12 @@ class Round:
         """Only a job writes, so it must finish without the killed nodes and without the operator."""
         nodes = self._draw_minority()
         self._target.stop_writes()
-        with self._run_job(1):
+        # A job that became done after the last cut would bar the automatic rollback.
+        gate = StepGate(Path(tempfile.mkdtemp(dir=self._target.cluster.directory)), JOB_STEP_COUNT - 50)
+        with self._run_job(1, command_prefix=gate.command_prefix):
             self._run_load()
             self._target.kill_machines(nodes)
+            gate.open()
         self._recording.set_read_only(False)
         self._restart_nodes(nodes)
 

@@ -81,12 +81,18 @@ def mix_bits(values: Words) -> Words:
     return values ^ (values >> np.uint64(31))
 
 
+def read_block_heads(path: Path, size: int) -> Words:
+    """Returns the first two words of each disk block in the first `size` bytes of the file."""
+    return np.fromfile(path, np.uint64, size // 8).reshape(-1, PAGE_SIZE // 8)[:, :2].copy()
+
+
 def count_stored_pages(blocks: list[Words], first_page: int, page_count: int) -> int:
-    """Counts the distinct first writes to a range among `blocks`, arrays of the first two words of disk blocks."""
+    """Counts the distinct sequential writes to a range among `blocks`, which are results of `read_block_heads`."""
     versions, words = np.concatenate([np.empty((0, 2), np.uint64), *blocks]).T
     seed_key = mix_bits(np.array([SEED], np.uint64))
-    keys = mix_bits(mix_bits(seed_key ^ (versions + np.uint64(first_page) - np.uint64(1))) ^ versions)
-    return len(np.unique(versions[(versions <= page_count) & (mix_bits(keys + np.uint64(1)) == words)]))
+    pages = np.uint64(first_page) + (versions - np.uint64(1)) % np.uint64(max(page_count, 1))
+    keys = mix_bits(mix_bits(seed_key ^ pages) ^ versions)
+    return len(np.unique(versions[mix_bits(keys + np.uint64(1)) == words]))
 
 
 @dataclass
@@ -99,26 +105,27 @@ class DirtySample:
 def sample_dirty_bytes(writers: Writers) -> list[DirtySample]:
     """Samples, until single-pass `writers` end, the bytes acknowledged to each minus those found on any disk.
 
-    The limit is the higher of the two that `floe status` reports before and after the sample. The cluster needs
-    `compression = false`: one zero page makes a stripe compressible, and its other pages are then not found.
+    A limit can rise and fall between two statuses, so each sample reads the counts before a status and the disks after
+    it. The limit is the highest that was reported until the next status: a lowered one may be below the dirty bytes,
+    and a busy node reports late. The cluster needs `compression = false`: one zero page makes a stripe compressible,
+    and its other pages are then not found.
     """
     cluster = writers.cluster
     statuses = [cluster.get_status()]
     snapshots: list[tuple[dict[int, int], dict[Path, int]]] = []
     while not snapshots or writers.is_running():
-        snapshots.append((writers.get_counts(), get_segment_sizes(cluster)))
+        counts = writers.get_counts()
         statuses.append(cluster.get_status())
+        snapshots.append((counts, get_segment_sizes(cluster)))
         time.sleep(0.05)
+    statuses.append(cluster.get_status())
 
-    blocks = {
-        path: np.fromfile(path, np.uint64, size // 8).reshape(-1, PAGE_SIZE // 8)[:, :2].copy()
-        for path, size in snapshots[-1][1].items()
-    }
+    blocks = {path: read_block_heads(path, size) for path, size in snapshots[-1][1].items()}
     samples = []
     for index, (counts, sizes) in enumerate(snapshots):
         stored_blocks = [blocks[path][: size // PAGE_SIZE] for path, size in sizes.items()]
         for node, count in counts.items():
             stored_count = count_stored_pages(stored_blocks, writers.first_pages[node], count)
-            limit = max(statuses[index + offset]["nodes"][node]["dirty_limit_bytes"] for offset in (0, 1))
+            limit = max(status["nodes"][node]["dirty_limit_bytes"] for status in statuses[: index + 3])
             samples.append(DirtySample(node, (count - stored_count) * PAGE_SIZE, limit))
     return samples

@@ -5,7 +5,7 @@ from typing import Any
 
 from harness.cluster import LocalCluster
 from harness.installation import Installation
-from harness.processes import get_program
+from harness.processes import get_program, wait_until
 
 INTERPRETER = """
 import json, sys
@@ -55,7 +55,13 @@ def start_bands(cluster: LocalCluster, name: str, nodes: str) -> None:
 
 
 def list_processes(cluster: LocalCluster, name: str) -> list[tuple[int, int]]:
-    return [(task["node"], task["pid"]) for task in cluster.run_json("tasks", name)["tasks"]]
+    """Returns the node and the process id of each task. `floe tasks` omits the ids of a node that answers late."""
+
+    def list_known_processes() -> list[tuple[int, int]]:
+        processes = [(task["node"], task["pid"]) for task in cluster.run_json("tasks", name)["tasks"]]
+        return processes if all(process_id for _, process_id in processes) else []
+
+    return wait_until(list_known_processes, f"every task of job {name} has a process")
 
 
 def wait_for_progress(cluster: LocalCluster, name: str) -> None:

@@ -14,6 +14,7 @@ from typing import Optional
 
 from harness.cluster import Json, LocalCluster, format_options
 from harness.processes import COMMAND_TIMEOUT_SECONDS, Argument, get_program, wait_until
+from harness.step_gate import StepGate
 
 PAGE_SIZE = 4096
 
@@ -80,8 +81,14 @@ def run_workload(cluster: LocalCluster, node: int, mode: str, **options: Argumen
 
 
 def start_workload_job(
-    cluster: LocalCluster, name: str, task_count: int, mode: str, *run_options: Argument, **options: Argument
+    cluster: LocalCluster,
+    name: str,
+    task_count: int,
+    mode: str,
+    *run_options: Argument,
+    gate: Optional[StepGate] = None,
+    **options: Argument,
 ) -> None:
     """Starts a job in the background. `options` must contain `steps`; `run_options` are for `floe run`."""
-    command = make_workload_command(mode, **options)
+    command = [*(gate.command_prefix if gate else []), *make_workload_command(mode, **options)]
     cluster.run("run", "--name", name, "--tasks", task_count, "--background", *run_options, "--", *command)

@@ -66,7 +66,7 @@ def test_incomplete_save_never_counts(cluster, handler, reason):
     until [ -e "$flag" ]; do sleep 0.05; done; eval "$0"; sleep 1000"""
     options = ["--name=model", "--ranks=2", "--state-size=1kB", "--save-signal=usr1", "--background"]
     cluster.run("mpirun", *options, "--", "sh", "-c", script, handler)
-    wait_until(lambda: "ready" in cluster.run("logs", "model").stdout, "the ranks run")
+    wait_until(lambda: cluster.run("logs", "model").stdout.count("ready") == 2, "both ranks have set their trap")
     assert reason in cluster.run_json("checkpoint", exit_code=1)["reason"]
     assert cluster.get_job("model")["saves"]["saved_step_index"] is None
 
