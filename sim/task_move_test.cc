@@ -50,6 +50,20 @@ class TaskMoveTest : public ScriptedCluster, public testing::WithParamInterface<
   }
   uint32_t get_task_count(NodeId node) { return cluster->find_participant(node)->get_jobs().get_task_count(); }
 
+  std::vector<NodeId> list_task_nodes() {
+    std::vector<NodeId> nodes;
+    for (const auto& task : call<wire::ListTasksReplyT>(wire::ListTasksRequestT{.name = "job"}).tasks) {
+      nodes.push_back(task->node);
+    }
+    return nodes;
+  }
+  void expect_moves_only_from(NodeId node, const std::vector<NodeId>& old_nodes) {
+    const std::vector<NodeId> nodes = list_task_nodes();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      EXPECT_EQ(nodes[index] != old_nodes[index], old_nodes[index] == node) << "task " << index;
+    }
+  }
+
   Duration longest_step_time{};
   uint64_t band_page_count = 4;
   std::function<Duration(NodeId)> get_compute_time = [](NodeId /*node*/) { return 20ms; };
@@ -266,6 +280,43 @@ TEST_P(TaskMoveTest, SlowNodeKeepsFewerTasksAcrossADetachAndAPowerCut) {
   cycle_power();
   time_steps(3);
   EXPECT_LE(get_task_count(kNode2), 6);
+}
+
+TEST_P(TaskMoveTest, OnlyTheTasksOfALostOrLeavingHostMove) {
+  start_job(8, 22);
+  std::vector<NodeId> old_nodes = list_task_nodes();
+  expect_completed(start_cut(wire::CutKind::kFreeze));
+  cluster->get_cut_oracle().record_node_loss();
+  cluster->cut_power(kNode1);
+  wait_for(cluster_operator->restore({.absent_nodes = {kNode1}}));
+  time_steps(5);
+  expect_moves_only_from(kNode1, old_nodes);
+
+  old_nodes = list_task_nodes();
+  expect_detached(cluster_operator->detach({.nodes = {kNode3}}));
+  time_steps(5);
+  expect_moves_only_from(kNode3, old_nodes);
+  EXPECT_EQ(get_probe_count("jobs.moved_for_balance"), 0);
+}
+
+TEST_P(TaskMoveTest, StepsDuringACheckpointDoNotEnterTheEstimates) {
+  band_page_count = 32;
+  options.world.disk.bytes_per_second = 200'000;
+  bool is_saving = false;
+  get_compute_time = [&](NodeId node) { return is_saving && node == kNode2 ? 50ms : 10ms; };
+  start_job(5, 20);
+  time_steps(30);
+  is_saving = true;
+  const TimePoint start_time = cluster->get_scheduler().now();
+  expect_completed(start_cut());
+  is_saving = false;
+  ASSERT_GT(cluster->get_scheduler().now() - start_time, 4s);
+  time_steps(60);
+  EXPECT_EQ(get_probe_count("jobs.moved_for_balance"), 0);
+  EXPECT_GT(get_probe_count("jobs.disturbed_window_discarded"), 0);
+
+  get_compute_time = [](NodeId node) { return node == kNode2 ? 50ms : 10ms; };
+  EXPECT_TRUE(wait_for_probe("jobs.moved_for_balance"));
 }
 
 TEST_P(TaskMoveTest, SixtyFourNoisyMachinesSettle) {

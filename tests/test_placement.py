@@ -50,20 +50,32 @@ def test_jobs_that_start_together_spread_over_the_nodes(cluster):
     assert collections.Counter(list_task_nodes(cluster, name)[0] for name in names) == {0: 4, 1: 4, 2: 4, 3: 4}
 
 
-def test_blocks_stay_contiguous_after_a_join_a_detach_and_a_crash(cluster):
+def list_moves(cluster, old_nodes):
+    return [(old, new) for old, new in zip(old_nodes, list_task_nodes(cluster), strict=True) if old != new]
+
+
+def test_only_the_necessary_tasks_move_after_a_join_a_detach_and_a_crash(cluster):
     cluster.create(4, checkpoint_interval="off")
     start_bands(cluster, 12)
+    old_nodes = list_task_nodes(cluster)
     cluster.run("up", "--node", "4-5")
-    wait_until(lambda: list_task_nodes(cluster) == sorted([0, 1, 2, 3, 4, 5] * 2), "the tasks use the new nodes")
+    expected_nodes = sorted([0, 1, 2, 3, 4, 5] * 2)
+    wait_until(lambda: sorted(list_task_nodes(cluster)) == expected_nodes, "the tasks use the new nodes")
     run_steps(cluster, 3)
+    assert sorted(new for _, new in list_moves(cluster, old_nodes)) == [4, 4, 5, 5]
+
+    old_nodes = list_task_nodes(cluster)
     cluster.run("detach", "1,4")
-    assert list_task_nodes(cluster) == sorted([0, 2, 3, 5] * 3)
+    assert sorted(old for old, _ in list_moves(cluster, old_nodes)) == [1, 1, 4, 4]
+    assert sorted(list_task_nodes(cluster)) == sorted([0, 2, 3, 5] * 3)
     run_steps(cluster, 3)
+
+    old_nodes = list_task_nodes(cluster)
     cluster.run("checkpoint")
     cluster.cut_power()
     cluster.power_on(without=3)
     run_steps(cluster, 3)
-    assert list_task_nodes(cluster) == sorted([0, 2, 5] * 4)
+    assert sorted(list_moves(cluster, old_nodes)) == [(3, 0), (3, 2), (3, 5)]
 
 
 def test_written_and_read_only_pages_follow_their_task_without_a_flush(cluster):
@@ -118,6 +130,26 @@ def test_balancing_does_not_pause_a_job_whose_program_was_rebuilt(cluster, tmp_p
     wait_until(lambda: "its tasks stay on their nodes" in cluster.format_logs(), "the home declines a move")
     run_steps(cluster, 10)
     assert cluster.get_job("bands")["state"] == "running"
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs 4 cores")
+def test_displaced_task_gets_a_free_core_although_a_busy_node_seems_faster(cluster, tmp_path):
+    cluster.create(4, cores_per_node=1, checkpoint_interval="off")
+    program = shutil.copy(get_program("floe-bands"), tmp_path)
+    gate = StepGate(tmp_path, 1)
+    work = ("--cpu-microseconds", 10000, "--heavy-tasks", 2)
+    start_bands(cluster, 3, *work, program=program, command_prefix=gate.command_prefix)
+    # With another program file the balancer moves nothing, so it never learns that node 2 only has the light task.
+    os.replace(shutil.copy("/bin/true", tmp_path), program)
+    gate.open()
+    wait_until(lambda: "its tasks stay on their nodes" in cluster.format_logs(), "the home declines a move")
+    cluster.run("freeze")
+    os.replace(shutil.copy(get_program("floe-bands"), tmp_path / "original"), program)
+    assert list_task_nodes(cluster) == [0, 1, 2]
+    cluster.run("detach", 0)
+    assert list_task_nodes(cluster) == [3, 1, 2]
+    cluster.run("thaw")
+    run_steps(cluster, 3)
 
 
 @needs_cores

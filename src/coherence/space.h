@@ -58,6 +58,7 @@ class Space : public AsyncScope {
   bool is_awaiting_peers() const { return requester_.get_awaited_page_count() > 0 || owner_.has_open_invalidations(); }
   /// See PageLoader::preload_pages.
   Future<> preload_pages(Function<bool()> may_continue) { return loader_.preload_pages(std::move(may_continue)); }
+  std::optional<TimePoint> get_last_bulk_transfer_time() const { return pages_.last_bulk_transfer_time; }
   bool is_loading_pages() const { return loader_.is_loading(); }
   Directory& get_directory() { return directory_; }
   PageAccess& get_access() { return access_; }

@@ -13,6 +13,12 @@ uint64_t scale_page_count(uint64_t task_page_count, uint64_t total_page_count, u
 
 }  // namespace
 
+bool is_flushing_cut(const wire::DirectiveT& directive) {
+  return directive.must_flush_eagerly ||
+         (directive.capture_epoch != 0 &&
+          (directive.capture_epoch == directive.cut_epoch || directive.is_saving_image));
+}
+
 wire::HostSurveyT survey_pages(const Space& space, uint64_t job_id, uint64_t max_dirty_count) {
   const auto& jobs = space.get_working_sets().get_jobs();
   uint64_t total_touched_count = 0;

@@ -1,8 +1,12 @@
 #pragma once
 
 #include "coherence/space.h"
+#include "wire/control.fbs.h"
 
 namespace floe {
+
+/// Whether the nodes flush for a cut or an image, before or after its stop point.
+bool is_flushing_cut(const wire::DirectiveT& directive);
 
 /// Returns the `working_sets` of the job's tasks on this node, and the `page_limits` that the other jobs leave of the
 /// node's memory and of `max_dirty_count`.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/cut_cache_policy.h"
+#include "control/node_survey.h"
 #include "control/timing.h"
 #include "jobs/record/output_log.h"
 #include "store/placement.h"
@@ -325,9 +326,10 @@ void Participant::apply_directive(wire::DirectiveT directive) {
                                    get_stop_level(directive_) < StopLevel::kWritesStopped);
   store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();
-  const bool is_flushing_cut =
-      directive_.capture_epoch != 0 && (directive_.capture_epoch == directive_.cut_epoch || directive_.is_saving_image);
-  storage_.set_reservation_open(is_flushing_cut || directive_.must_flush_eagerly);
+  storage_.set_reservation_open(is_flushing_cut(directive_));
+  if (is_flushing_cut(previous)) {
+    space_.get_pages().last_bulk_transfer_time = clock_.now();
+  }
 
   const StopLevel level = get_stop_level(directive_);
   space_.get_predictor().set_epoch(directive_.epoch, level < StopLevel::kAllStopped);

@@ -98,6 +98,8 @@ struct LocalPages : AsyncScope {
   StallMeter write_stalls;
   uint64_t write_fault_count = 0;
   TrafficMeter traffic;
+  /// When this node last took part in a cut, reloaded pages after a restore, or fetched those of a moved task.
+  std::optional<TimePoint> last_bulk_transfer_time;
   /// Nodes that have left the generation, and whose leases have ended. Their copies and requests no longer count.
   absl::btree_set<NodeId> departed_nodes;
   /// The nodes that have released their read copies, and have not read a page from this node since. See CopyReleaser.

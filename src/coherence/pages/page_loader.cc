@@ -125,6 +125,7 @@ Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
       break;
     }
     count_probe<"coherence.preload">();
+    pages_.last_bulk_transfer_time = clock_.now();
     const PageRun slice = pages_.table.find_slice(rest, store_.get_stripe_capacity());
     rest = {slice.end(), rest.count - slice.count};
     const uint64_t previous_count = loading_count_;
@@ -150,6 +151,7 @@ Future<> PageLoader::load_queued_runs() {
     if (const uint64_t spare_count = pages_.frames.get_available();
         !is_queue_paused_ && spare_count > pages_.frames.get_limit() / 8) {
       const uint64_t previous_count = loading_count_;
+      pages_.last_bulk_transfer_time = clock_.now();
       load_stored_pages(queued_runs_.front(), store::kMaxStripePageCount, spare_count / 2);
       stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
     }

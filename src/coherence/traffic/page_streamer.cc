@@ -305,6 +305,7 @@ Future<> PageStreamer::fetch_run(uint64_t job_id, PageRun run, Access access, bo
       continue;
     }
     if (pages_.mapping.has_lease() && (access == Access::kRead || may_write_(job_id, page))) {
+      pages_.last_bulk_transfer_time = clock_.now();
       access_.prefetch({page, std::min({run.end() - page, region_page_count, kMaxRunPageCount})}, access,
                        kMaxRunPageCount, is_job_waiting);
     }

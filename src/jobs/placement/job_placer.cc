@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/async_background.h"
+#include "base/probe.h"
 #include "jobs/placement/placement_agent.h"
 #include "jobs/record/job_record.h"
 
@@ -95,13 +96,14 @@ PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destination
 
   PlacementProblem problem;
   problem.has_named_hosts = !record_.request->nodes.empty();
+  problem.must_be_contiguous = record_.saves != nullptr;
   for (const uint32_t index : list_active_tasks()) {
     const wire::TaskEstimate& estimate = estimates[index];
     problem.tasks.push_back({record_.tasks[index].node(), sanitize_estimate(estimate.work()),
                              estimate.pages().touched_count(), estimate.pages().written_count()});
   }
   for (const NodeId node : destinations) {
-    HostCapacity& host = problem.hosts.emplace_back(HostCapacity{node});
+    HostCapacity& host = problem.hosts.emplace_back(HostCapacity{.node = node, .has_joined = true});
     size_t core_count = max_core_count;
     if (const auto found = surveys_.find(node); found != surveys_.end()) {
       core_count = found->second.cores.size();
@@ -116,6 +118,12 @@ PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destination
   for (const wire::HostEstimate& estimate : record_.host_estimates) {
     if (const size_t index = problem.find_host(estimate.node()); index < problem.hosts.size()) {
       problem.hosts[index].slowness = sanitize_estimate(estimate.slowness());
+      problem.hosts[index].has_joined = false;
+    }
+  }
+  for (const TaskLoad& task : problem.tasks) {
+    if (const size_t index = problem.find_host(task.node); index < problem.hosts.size()) {
+      problem.hosts[index].has_joined = false;
     }
   }
   return problem;
@@ -218,6 +226,9 @@ Result<std::vector<wire::TaskRecord>> JobPlacer::plan_placement() const {
   TaskPlacement placement = problem.get_current_placement();
   if (!placement.empty() && has_new_destinations(destinations)) {
     placement = spread_tasks(problem);
+    if (!std::ranges::is_sorted(placement)) {
+      count_probe<"jobs.placed_without_contiguous_blocks">();
+    }
   } else if (balance_plan_ && balance_plan_->placement.size() == placement.size() &&
              std::ranges::equal(problem.hosts, balance_plan_->hosts, is_as_assumed)) {
     placement = balance_plan_->placement;

@@ -26,6 +26,14 @@ bool do_nodes_share_cores(const std::map<NodeId, wire::HostSurveyT>& surveys) {
   return core_sets.size() == 1;
 }
 
+/// Whether a cut, a reload or a move has used one of the nodes within the last `period`.
+bool has_recent_bulk_transfer(const std::map<NodeId, wire::HostSurveyT>& surveys, Duration period) {
+  return std::ranges::any_of(surveys, [period](const auto& entry) {
+    const double age_seconds = entry.second.bulk_transfer_age_seconds;
+    return age_seconds >= 0 && age_seconds <= to_seconds(period);
+  });
+}
+
 /// A job that names a node for each task has chosen its placement.
 bool is_balancing_allowed(const wire::RunJobRequestT& request) {
   return !request.is_balancing_disabled && request.task_count > request.nodes.size();
@@ -83,6 +91,9 @@ Future<> JobPlacer::balance_load(std::vector<TaskSample> samples, Duration windo
   if (destinations.size() <= 1) {
     co_return Ok{};
   }
+  // The first step of a window may have begun before it.
+  const TimePoint first_step_time =
+      clock_.now() - window_length - from_seconds(std::ranges::max(samples, {}, &TaskSample::step_time).step_time);
   Surveys surveys = co_await survey_nodes(destinations);
   if (stop_count != stop_count_ || surveys.size() < destinations.size() || has_new_destinations(destinations) ||
       samples.size() != list_active_tasks().size()) {
@@ -90,20 +101,25 @@ Future<> JobPlacer::balance_load(std::vector<TaskSample> samples, Duration windo
   }
   surveys_ = std::move(surveys);
   PlacementProblem problem = build_problem(destinations);
-  const std::optional<TaskPlacement> placement =
-      do_nodes_share_cores(surveys_) ? std::nullopt : balancer_.add_window(problem, samples, window_length);
+  std::optional<TaskPlacement> placement;
+  if (has_recent_bulk_transfer(surveys_, clock_.now() - first_step_time)) {
+    count_probe<"jobs.disturbed_window_discarded">();
+  } else if (!do_nodes_share_cores(surveys_)) {
+    placement = balancer_.add_window(problem, samples, window_length);
+  }
   store_estimates(problem);
   if (!placement) {
     co_return Ok{};
   }
 
-  spdlog::info("job {}: moving tasks, so that its slowest node computes {:.3g} ms a step in place of {:.3g} ms",
-               record_.request->name, 1e3 * predict_step_time(problem, *placement),
-               1e3 * predict_step_time(problem, problem.get_current_placement()));
+  spdlog::info(
+      "job {}: moving tasks ({} of {}), so that its slowest node computes {:.3g} ms a step in place of {:.3g} ms",
+      record_.request->name, count_moved_tasks(problem, *placement), placement->size(),
+      1e3 * predict_step_time(problem, *placement), 1e3 * predict_step_time(problem, problem.get_current_placement()));
   count_probe<"jobs.moved_for_balance">();
   balance_plan_ = BalancePlan{*placement, problem.hosts};
-  std::vector<NodeId> hosts;
-  std::ranges::unique_copy(*placement, std::back_inserter(hosts));
+  const std::set<NodeId> host_set(placement->begin(), placement->end());
+  const std::vector<NodeId> hosts(host_set.begin(), host_set.end());
   const Result<> request = co_await request_move_(hosts).as_result();
   if (!request) {
     spdlog::warn("job {}: its tasks stay on their nodes: {}", record_.request->name, request.error().message);

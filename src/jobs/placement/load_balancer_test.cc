@@ -6,6 +6,8 @@
 #include <functional>
 #include <random>
 
+#include "jobs/placement/block_placement.h"
+
 namespace floe {
 namespace {
 
@@ -44,7 +46,9 @@ class LoadBalancerTest : public testing::Test {
   }
 
   double get_excess_factor() const {
-    return predict_step_time(actual, actual.get_current_placement()) / predict_step_time(actual, balance_tasks(actual));
+    return predict_step_time(actual, actual.get_current_placement()) /
+           std::min(predict_step_time(actual, balance_blocks(actual)),
+                    predict_step_time(actual, balance_tasks(actual)));
   }
 
   PlacementProblem actual;

@@ -1,7 +1,7 @@
 // Which node hosts each task, and how the hosts form the barrier tree.
 //
-// Every placement gives each host a contiguous block of task indexes, in ascending order of the hosts. A block may be
-// empty.
+// A job starts with a contiguous block of task indexes on each host. Later placements move few tasks, so a host may
+// have any set of them.
 #pragma once
 
 #include <span>
@@ -44,6 +44,8 @@ struct HostCapacity {
   size_t other_task_count = 0;
   uint64_t max_touched_page_count = UINT64_MAX;
   uint64_t max_written_page_count = UINT64_MAX;
+  /// Whether the host has no task, and was no destination at the job's last placement.
+  bool has_joined = false;
 
   /// Returns how many times longer a step takes with `task_count` equal tasks than with one task on a free slot.
   double get_sharing_factor(size_t task_count) const;
@@ -55,6 +57,8 @@ struct PlacementProblem {
   std::vector<HostCapacity> hosts;
   /// Whether the job has named its nodes. No host's share is then a second task while another host has none.
   bool has_named_hosts = false;
+  /// Whether each host must keep a contiguous block. Only consecutive MPI ranks share memory.
+  bool must_be_contiguous = false;
 
   TaskPlacement get_current_placement() const;
   /// Returns `hosts.size()` if `node` is no host.
@@ -64,18 +68,20 @@ struct PlacementProblem {
 /// Returns the time that the slowest host computes in a step. `placement` has only hosts of `problem`.
 double predict_step_time(const PlacementProblem& problem, const TaskPlacement& placement);
 
-/// For a new job or a new set of hosts: gives every host its share of the tasks, as far as the step time stays near its
-/// minimum. Tasks keep their nodes where there is a choice. The page limits apply if all tasks fit within them.
+size_t count_moved_tasks(const PlacementProblem& problem, const TaskPlacement& placement);
+
+/// For a new job or a new set of hosts. If some tasks can stay, it moves only those without a host, and those that a
+/// joined host takes.
 TaskPlacement spread_tasks(const PlacementProblem& problem);
-/// Shifts the boundaries of the current blocks only as far as the minimum step time requires. Takes no host
-/// further beyond its page limits than it is.
+/// Shortens the step by shifting the boundaries of blocks, or by moving single tasks if that moves far fewer. Takes no
+/// host further beyond its page limits than it is.
 TaskPlacement balance_tasks(const PlacementProblem& problem);
 
 /// The home of a job is the root of its barrier tree. Up to this many hosts are all its children.
 inline constexpr size_t kMaxFlatHostCount = 32;
 
 /// Splits `hosts` into the home's subtrees, about as many as each has hosts. The first host of a subtree is the parent
-/// of the others. Subtrees are contiguous, so that the reductions of neighbouring tasks combine early.
+/// of the others. Subtrees are ranges of `hosts`, so that the reductions of neighbouring tasks combine early.
 std::vector<std::span<const NodeId>> split_into_subtrees(std::span<const NodeId> hosts);
 
 }  // namespace floe

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "jobs/placement/block_placement.h"
 #include "jobs/record/job_record.h"
 
 namespace floe {
@@ -18,13 +19,15 @@ std::vector<NodeId> parse_nodes(std::string_view digits) {
   return nodes;
 }
 
+/// The hosts without a task have just joined.
 PlacementProblem make_problem(std::string_view current, std::string_view hosts) {
   PlacementProblem problem;
   for (const NodeId node : parse_nodes(current)) {
     problem.tasks.push_back({.node = node, .touched_page_count = 2, .written_page_count = 1});
   }
   for (const NodeId node : parse_nodes(hosts)) {
-    problem.hosts.push_back({.node = node});
+    problem.hosts.push_back(
+        {.node = node, .has_joined = std::ranges::count(problem.tasks, node, &TaskLoad::node) == 0});
   }
   return problem;
 }
@@ -50,12 +53,108 @@ TEST(TaskPlacementTest, NewJobGetsEvenContiguousBlocks) {
   EXPECT_EQ(spread_tasks(make_problem("--", "0123")), parse_nodes("01"));
 }
 
-TEST(TaskPlacementTest, BlocksStayContiguousWhenNodesLeaveAndJoin) {
+TEST(TaskPlacementTest, BlocksOfMpiRanksStayContiguousWhenNodesLeaveAndJoin) {
+  const auto spread_ranks = [](std::string_view current, std::string_view hosts) {
+    PlacementProblem problem = make_problem(current, hosts);
+    problem.must_be_contiguous = true;
+    return spread_tasks(problem);
+  };
+  EXPECT_EQ(spread_ranks("00112233", "023"), parse_nodes("00022233"));
+  EXPECT_EQ(spread_ranks("0011223344", "0123"), parse_nodes("0011222333"));
+  EXPECT_EQ(spread_ranks("0011223344", "1234"), parse_nodes("1112223344"));
+  EXPECT_EQ(spread_ranks("000111", "012"), parse_nodes("001122"));
+  EXPECT_EQ(spread_ranks("23", "0123"), parse_nodes("23"));
+}
+
+TEST(TaskPlacementTest, OnlyTheTasksOfLeavingNodesMove) {
   EXPECT_EQ(spread_tasks(make_problem("00112233", "023")), parse_nodes("00022233"));
-  EXPECT_EQ(spread_tasks(make_problem("0011223344", "0123")), parse_nodes("0011222333"));
-  EXPECT_EQ(spread_tasks(make_problem("0011223344", "1234")), parse_nodes("1112223344"));
-  EXPECT_EQ(spread_tasks(make_problem("000111", "012")), parse_nodes("001122"));
+  EXPECT_EQ(spread_tasks(make_problem("0011223344", "1234")), parse_nodes("1211223344"));
+  EXPECT_EQ(spread_tasks(make_problem("001122", "234")), parse_nodes("334422"));
+  EXPECT_EQ(spread_tasks(make_problem("0011", "23")), parse_nodes("2233"));
+}
+
+TEST(TaskPlacementTest, JoinedHostsTakeOnlyTheirShare) {
+  EXPECT_EQ(spread_tasks(make_problem("000111", "012")), parse_nodes("002211"));
   EXPECT_EQ(spread_tasks(make_problem("23", "0123")), parse_nodes("23"));
+  EXPECT_EQ(spread_tasks(make_problem("000222023333", "0123")), parse_nodes("000222111333"));
+  PlacementProblem problem = make_problem("00001111", "012");
+  problem.hosts[2].max_touched_page_count = 2;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("00002111"));
+  problem.hosts[2].has_joined = false;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("00001111"));
+}
+
+TEST(TaskPlacementTest, DisplacedTasksGoToFreeMemory) {
+  PlacementProblem problem = make_problem("00112233", "023");
+  problem.hosts[0].max_touched_page_count = 4;
+  problem.hosts[1].max_written_page_count = 2;
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("00332233"));
+}
+
+/// 950 tasks on 320 hosts of 3 slots, whose estimates have noise. The 10 free slots are on the last hosts.
+PlacementProblem make_large_problem() {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
+  std::lognormal_distribution<double> draw_factor(0, 0.1);
+  PlacementProblem problem;
+  for (size_t host = 0; host < 320; ++host) {
+    problem.hosts.push_back({.node = to_node_id(host), .slowness = draw_factor(random), .slot_count = 3});
+    for (size_t count = host < 310 ? 3 : 2; count > 0; --count) {
+      problem.tasks.push_back({.node = to_node_id(host), .work = draw_factor(random)});
+    }
+  }
+  return problem;
+}
+
+TEST(TaskPlacementTest, LostTasksGoToDistantFreeSlots) {
+  PlacementProblem problem = make_large_problem();
+  problem.hosts.erase(problem.hosts.begin() + 100);
+  problem.hosts.erase(problem.hosts.begin() + 20);
+  const TaskPlacement placement = spread_tasks(problem);
+  EXPECT_EQ(count_moved_tasks(problem, placement), 6);
+  EXPECT_EQ(std::ranges::max(collect_loads(problem, placement), {}, &HostLoad::task_count).task_count, 3);
+}
+
+TEST(TaskPlacementTest, BalanceMovesTheTasksOfASlowHostToDistantFreeSlots) {
+  PlacementProblem problem = make_large_problem();
+  problem.hosts[20].slowness = 2.6;
+  const TaskPlacement placement = balance_tasks(problem);
+  EXPECT_EQ(std::ranges::count(placement, NodeId{20}), 0);
+  EXPECT_LE(count_moved_tasks(problem, placement), 20);
+}
+
+TEST(TaskPlacementTest, BalanceKeepsAnEvenPlacementThatIsNotContiguous) {
+  EXPECT_EQ(balance_tasks(make_problem("123111222333", "123")), parse_nodes("123111222333"));
+}
+
+TEST(TaskPlacementTest, AnyPlacementKeepsItsSurvivorsAndBalancesWithinTheLimits) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
+  std::lognormal_distribution<double> draw_factor(0, 0.5);
+  for (int count = 0; count < 1000; ++count) {
+    PlacementProblem problem = make_problem(std::string(1 + random() % 30, '0'), "0134");
+    for (TaskLoad& task : std::span(problem.tasks).subspan(1)) {
+      task = {to_node_id(random() % 6), draw_factor(random), 1 + random() % 4, 1};
+    }
+    for (HostCapacity& host : problem.hosts) {
+      host = {host.node, draw_factor(random), 1 + random() % 4, random() % 2, 10 + random() % 30};
+    }
+    const TaskPlacement placement = spread_tasks(problem);
+    for (size_t index = 0; index < placement.size(); ++index) {
+      NodeId& node = problem.tasks[index].node;
+      ASSERT_TRUE(placement[index] == node || problem.find_host(node) == problem.hosts.size()) << "problem " << count;
+      node = placement[index];
+      ASSERT_LT(problem.find_host(node), problem.hosts.size()) << "problem " << count;
+    }
+    if (std::ranges::is_sorted(placement)) {
+      continue;
+    }
+    const TaskPlacement balanced_placement = balance_tasks(problem);
+    ASSERT_LE(predict_step_time(problem, balanced_placement), predict_step_time(problem, placement));
+    const std::vector<HostLoad> old_loads = collect_loads(problem, placement);
+    const std::vector<HostLoad> loads = collect_loads(problem, balanced_placement);
+    for (size_t host = 0; host < loads.size(); ++host) {
+      ASSERT_FALSE(loads[host].exceeds_capacity(problem.hosts[host], old_loads[host])) << "problem " << count;
+    }
+  }
 }
 
 TEST(TaskPlacementTest, EstimatesOfSpeedOversubscribeNoHostWhileEachTaskHasASlot) {
@@ -73,7 +172,7 @@ TEST(TaskPlacementTest, EstimatesOfSpeedOversubscribeNoHostWhileEachTaskHasASlot
 
 TEST(TaskPlacementTest, EstimatesOfSpeedCrowdAHostOnlyWithinValidPageLimits) {
   const auto count_tasks_of_fast_host = [](uint64_t task_page_count, uint64_t max_written_page_count) {
-    PlacementProblem problem = make_problem("000111222333", "012");
+    PlacementProblem problem = make_problem("001233333333", "012");
     for (TaskLoad& task : problem.tasks) {
       task.touched_page_count = task_page_count;
     }
@@ -101,7 +200,7 @@ TEST(TaskPlacementTest, TasksAvoidOtherJobs) {
 }
 
 TEST(TaskPlacementTest, SharesFollowCoresAndSpeed) {
-  PlacementProblem problem = make_problem("0011223", "012");
+  PlacementProblem problem = make_problem("0132333", "012");
   problem.hosts[0].slowness = 2;
   problem.hosts[2].slot_count = 2;
   EXPECT_EQ(spread_tasks(problem), parse_nodes("0112222"));
@@ -134,7 +233,7 @@ TEST(TaskPlacementTest, BalanceKeepsToMemoryAndDirtyLimits) {
 TEST(TaskPlacementTest, TasksOfALeavingNodeArePlacedEvenBeyondTheLimits) {
   PlacementProblem problem = make_problem("001122", "01");
   problem.hosts[0].max_touched_page_count = problem.hosts[1].max_touched_page_count = 4;
-  EXPECT_EQ(spread_tasks(problem), parse_nodes("000111"));
+  EXPECT_EQ(spread_tasks(problem), parse_nodes("001101"));
 }
 
 TEST(TaskPlacementTest, EveryNamedNodeGetsATask) {
@@ -170,7 +269,7 @@ TEST(TaskPlacementTest, EveryUnevenTaskIsPlacedOnHostsWithSeveralSlots) {
   }
 }
 
-TEST(TaskPlacementTest, BalanceMatchesAnExhaustiveSearch) {
+TEST(TaskPlacementTest, BalancedBlocksMatchAnExhaustiveSearch) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is repeatable.
   std::lognormal_distribution<double> draw_factor;
   for (int count = 0; count < 300; ++count) {
@@ -181,7 +280,7 @@ TEST(TaskPlacementTest, BalanceMatchesAnExhaustiveSearch) {
     for (HostCapacity& host : problem.hosts) {
       host.slowness = draw_factor(random);
     }
-    const double time = predict_step_time(problem, balance_tasks(problem));
+    const double time = predict_step_time(problem, balance_blocks(problem));
     for (size_t first = 0; first <= 12; ++first) {
       for (size_t second = 0; first + second <= 12; ++second) {
         const std::string other =
