@@ -99,3 +99,16 @@ continues once they return or `--without` names them.
 A command takes effect at most once, even across a change of leader. If you interrupt one that is waiting, it does not start later,
 except `freeze --alarm`; work that has begun goes on. A waiting command exits with 1 if a later one overtakes it, as a `freeze`
 does a `thaw`.
+
+### Controllers and a new leader
+
+Each controller reads through its
+member every second, and the leader replaces the ensemble if a member has exited or two such reads have timed out. Machines halt in
+turn after a freeze, so silence does not reduce the number of controllers of a frozen cluster. Nor does a restart: a node that waits for its
+readmission is a controller if the ensemble would otherwise be smaller.
+
+If the leader's member answers no read for 1 s, the leader uses another controller's member until its own answers again.
+
+A new leader takes the options of an open restore, the deadline of an alarm's freeze and the operator's override of a silent UPS from
+the record, and so too the time of the last request for a freeze. It takes the age of the last cut from the nodes' reports. A detach that it inherits has the configured deadline until its
+request is repeated.

@@ -87,3 +87,17 @@ The cluster's record lists the jobs of every retained cut, and its size is limit
 | Over 4 MiB | The last cut omits finished jobs too, and other restart cuts expire, the fewest steps first. |
 
 A restore still brings back the omitted jobs. The drop of such a job's home before the next cut removes it from the list of jobs.
+
+### The timing of a freeze
+
+While a freeze waits for a job or a silent node, the nodes **flush early**. The hosts of tasks do not in the first tenth of its time, unless a node is
+silent, and any node backs off while its pages are rewritten. If no job runs, writers are stopped 250 ms after the alarm. An
+alarm's first attempt admits no rebuild or change of controllers, and awaits no hung disk's seal.
+
+An alarm has one deadline, the earliest of its requests. Until then a failed attempt leaves writes admitted while a job may be inside
+a step, unless its commit may still take effect. Each attempt, and each return of a silent node, divides the remaining time anew.
+If the last safe moment falls in the first half of that time, it only stops the writes until the early flush has made room.
+
+### Published manifests
+
+The leader publishes a root of manifests that covers every unmarked node before each sweep, and once there are 8 roots, so that they hold neither garbage nor the old copies of compacted pages.

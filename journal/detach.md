@@ -214,3 +214,10 @@ signal reaches the etcd members of most controllers, the freeze waits about 10 s
 A new node takes a share of the directory, of new stripes, and of the tasks of jobs that were started without `--on`. A battery node
 takes a share of the first two only beside fewer than three mains nodes, and of the tasks only if there is none. Data that was stored by only one or two nodes is rewritten
 with more parity.
+
+## Concurrent detaches and the flush
+
+Of concurrent detaches, the one with the earliest deadline is admitted and evacuated first. Deadlines within 1 s count as equal.
+If sharing the disks would take over half of its remaining time, the other leaving nodes' flushes pause.
+
+A leaving node's flush first waits for its tasks' pages to leave, for at most a third of the time to the deadline.

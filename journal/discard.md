@@ -33,3 +33,8 @@ at the grant: zeroing again after a stop could erase a write that came in betwee
 |---|---|---|---|---|---|
 | Discard alone | 4, 2 | 95.8 MB | 48.5 MB | 8.28 s | 0.52 |
 | With compression | 8, 3 | 210 MB | 105 MB | 3.34 s | 0.29 |
+
+## A delayed discard
+
+A discard takes ownership without the contents. The owner first invalidates the requester too, whose acknowledgement says
+whether the client is alive. If not, the grant has no pages, so a delayed discard erases no later write.

@@ -146,3 +146,40 @@ checks each one as it arrives.
 points, and mounting hid them; two seeds failed so. No protocol can tell an unmounted disk from a replaced one, but the machine can:
 the node records its disk's mount point outside the disk, and exits while that is absent. The simulator has no mount table, so there
 a late mount counts as a lost disk, and a test on real mounts covers the check.
+
+## Edge cases
+
+These rules complete `docs/internals/control-plane.md`.
+
+### Without a rack
+
+From 24 nodes on, if half are on the mains, a formation that continues a running generation may do without a rack: an eighth of the
+nodes. It needs a majority of the controllers with their seals. More mains nodes than that seal every publication and every
+formation's record (`control/quorum`). It may judge by an earlier record with more nodes, so for those seals the detached members count too,
+unless a majority of the controllers has sealed the publication.
+
+### Old disks and copied nodes
+
+A node acknowledges a seal only once `members.json`, which is outside the data disk, names that version too (`control/seed_list`).
+So the file answers for an empty or old disk, and a formation waits while the silent, empty and old disks can hold every seal of a
+later record. The file also names the last cut or change of members that is known to be published, which covers a record with fewer
+than three seals.
+
+The record also names each member's **instance id**, which `members.json` stores with a fingerprint of that very file
+(`cli/node/json_member_file`). A node that finds the file copied or absent draws a new id. No quorum counts it until a formation or the leader
+has recorded that id, and from then on none counts its original.
+
+### Failed disks, restarted leaders and `--without`
+
+A failed disk takes no promise and no seal, so its node promises in memory, and is neither awaited nor counted. If a formation cannot do without such disks and every member answers, their nodes stop
+their etcd members and write the new term to `members.json` instead, and the other nodes become the controllers. The disks then count
+as old. While most controllers' disks have failed, the leader stops its own member to cause that formation. A formation also leaves
+out the nodes whose members exited in the previous attempt, if they would be a majority of the controllers.
+
+A leader that has restarted cannot continue a running generation. Once a node with memory answers, it stops its etcd member, and so does each
+such successor, until that node is elected or coordinates a formation. If every node with memory has a hung, failed or full disk, one
+of them coordinates all the same. It does not vote and is no controller, uses etcd through the controllers, and hands the leadership to
+one of them once it has readmitted them.
+
+A formation that leaves members out by `--without` may fail to restore, and those members may then run by themselves. Its nodes
+then give up its record and its promise for their record.

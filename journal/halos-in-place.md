@@ -118,3 +118,9 @@ In the two-dimensional ocean on 8 nodes the kernel has 84% of a core, against MP
 **The ocean's run of over 25 s** was probably no hang. Besides 6 s of steps, the case takes 1.4 s for the cluster, 3 s for the input and initialization, 3.5 s
 for the output, and 7.6 s for MPI, whose speed varies twofold. 443 runs of 16 nodes on 6 cores, with ETOPO20 and 150 steps, took at most 4.3 s and gave one digest,
 so a hang's rate there is below 0.7% with 95% confidence. Nodes probably did not poll in most of them, since the machine was loaded.
+
+## The parts of the predictor
+
+`barrier_predictor` learns from cycles in each page's accesses (`phase_sequence`) when to release and push a copy (`copy_patterns`), and which pages a task
+will write in a phase (`transfer_patterns`). A task unmaps its released copies and protects its pushed pages as it ends the phase
+(`ipc/revocation_queue`). The node does whatever the task has not confirmed.

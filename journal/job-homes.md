@@ -67,3 +67,13 @@ That mains node could not be dropped, although it had no task and no write ([L55
 ## One start for a moved task
 
 A hand-over during a move lost the time of the last check of the program, so the new home assigned the tasks again, which replaced the starting processes. The hand-over now carries that time.
+
+## The steps of a hand-over
+
+A hand-over (`jobs/home/job_hand_over`) works in mid-step:
+
+1. The old home sends the output, suspends the job, flushes its links to the hosts, and sends a copy.
+2. The new home commits itself by compare-and-swap on the location's version, runs the copy, and redirects the hosts.
+3. Without a reply, the old home makes a competing commit. Each continues only if the record names it.
+
+No hand-over begins during the stop point of a cut, and that stop waits for those in progress.

@@ -86,3 +86,14 @@ are mostly those of the load or of new memory; they were not separated.
 
 The long delay came from 64 faults in one turn, each of which maps and copies several MiB. Faults now yield every 2 ms, and the requests that a stop point
 has delayed after every eighth. With 5 GiB, two runs each, the longest delay was 361 and 365 ms, 166 and 171 with the first change, and 55 and 47 with both.
+
+## What each kind of sliced work guarantees
+
+| Work | Rule while it runs |
+|---|---|
+| Write protection at a stop point | No write fault is resolved, and the capture waits. |
+| Capture | Each slice takes the owner table and the directory of its chunks at one instant. It fails if the stop point ends first. |
+| A detach or a drop | Each home has at most one slice in flight. |
+| Write protection at a client's exit | The client's locks stay held, and other protections cover that client too. |
+| Freeing memory at the end of a generation | The restore's ownership check, and any lease, wait. |
+| Freeing the frames of a deleted region | The reply to any stop waits. A new region at the same addresses frees the rest at once. |

@@ -28,3 +28,13 @@ after a successor has accepted the leadership.
 
 **Size.** The aim was less code, and it was missed: the table and the scheduler are longer than the flags and loops that they
 replace. No time was measured.
+
+## Priorities
+
+| Priority, highest first | Operations |
+|---|---|
+| freeze prerequisite | A view change that drops a node, has failed once, or was opened by an earlier leader |
+| freeze | A freeze. A sweep that makes room for it shares its stop point. |
+| urgent detach | The view change for a battery node, or for a node near its deadline. The publication of a leaving node, which shares the turn of any view change. |
+| urgent sweep | A sweep while the disks lack the space that is reserved for a flush |
+| routine | All others, in the order of their submission |

@@ -160,3 +160,72 @@ Besides the bugs in the table above, these failures had two causes in the simula
   It also wiped or damaged the only remaining holder during a staggered shutdown.
 
 An earlier hang with 2 nodes and 128 frames, on a build that no longer exists, did not recur in that corner.
+
+## Reference
+
+These details complete `docs/internals/simulator.md`.
+
+### Events and limits of a seed
+
+The client threads contend for a few pages, sweep runs of pages, execute two-page instructions, call `floe_read` and `floe_write`, or create and delete regions.
+
+| Event | What happens |
+|---|---|
+| `faulty-alarm` | An alarm in a recovered cluster, with one fault that loses no unsaved write from 8 s before it to 0.3 s after it, and half of the time with skewed clocks. A broken path lasts 7 s, the time that a real link needs to find a relay. |
+| `protected-alarm` | Every fault ends, and an alarm comes as soon as the status says `PROTECTED`, whatever detach, join or rebuild is in progress. One disk may then fail or hang. |
+| `view-change-alarm` | Under `PROTECTED`, up to three detaches, joins and checkpoints overlap up to four deaths, reboots, partitions and changes of leader, and an alarm. Each starts at a random phase of a protocol: a new type of message, or a commit. A node that dies has only read, or is a present or former host or home that the rule calls droppable. It may instead keep one link, to that moment's leader. Half of the time a second job runs, sometimes only on batteries, whose tasks but one finish early. An alarm with a short deadline is followed through its retries. |
+
+Long faults, `crash` and `disk-damage` strike only two nodes, chosen by the seed, since Floe survives the loss of two disks. The
+simulator counts the lost disks itself (`sim/lost_disk_counter.h`), including those of dropped nodes, and neither replaces nor damages a
+third, or that of the last holder. Any number of disks may be late or unmounted, and each then counts as lost. A sole controller is not both damaged and cut
+off for long. A node keeps the seeds of its installation, unless it is no member and all the nodes that it knows of have left.
+
+### Every check
+
+| Check | When |
+|---|---|
+| A load returns the latest store, and no client accesses its generation once a later one is written. | Each access |
+| No page is writable on one node and accessible on another. | Each mapping |
+| A node's dirty pages do not grow beyond its limit, and no two owner tables share a page. | Each callback of each node |
+| A read is, for each page, the memory at one instant of the call. A refused one-page write has no effect. | Each call |
+| An export is the memory at one instant of the call, or that of its cut. | Each export |
+| A cut holds every store before its request. None is both committed and reported as failed. | Each cut |
+| No store takes effect between a freeze and its thaw. | Each store |
+| A freeze thaws by itself only after the outage or the restart that caused it. | Each thaw |
+| In a cluster with no other fault, every machine is safe before the UPS battery ends. | 40% of the long outages |
+| The freeze completes while the fault lasts. | Each `faulty-alarm` |
+| The freeze completes in the time that the status gave as available. | Each `protected-alarm` |
+| No store takes effect on a node that has a halt permit, or while such a node is a home. | Each store |
+| If every machine halted with its node's permission, the restore has every store. | Each long outage and shutdown |
+| A freeze saves a job inside a step only after half of the time of a request has passed, counted across retries and leaders. | Each freeze |
+| A cut or a detach is answered by its deadline. | Each reply |
+| The record has every cut that was reported completed and has not expired. | Each formation |
+| The restored cut is no older than the last one reported completed, unless the operator named it. | Each restore |
+| Restored memory is the memory at the cut's instant. | Later loads |
+| An automatic rollback follows the loss of a node, and discards no store by a plain client. Nor does a power-on, while any node still has its memory. | Each rollback |
+| A job resumes at the step that its memory holds. | Each step |
+| An MPI job's ranks restart from one valid save. Its file and output have each record once. | Each step; the end |
+| Every node serves, every command is answered, and every thread and the job progress. A restore by the operator is needed only if a node was lost. | After healing |
+| A cut completes and survives a power cut, the job finishes, and the whole region is right. | The end |
+
+The oracles are `sim/memory_oracle.h`, `sim/cut_oracle.h`, `sim/boundary_oracle.h`, `sim/ownership_checker.h` and `sim/checked_cluster.h`.
+In the scenario with groups, `sim/group_oracle.h` replaces the first two.
+
+### Devices
+
+| Device | Models | Faults |
+|---|---|---|
+| `MachineClock` | Virtual time | Pause, suspension, rate |
+| `NetworkFabric` | Seeded delays, FIFO links, a fairly shared rate for each node and direction | One-way partitions, process restarts |
+| `TaskSocketFabric` | Records between tasks | Reset, silence, corruption |
+| `SimulatedComputePool` | A random delay, whatever the work | Late and reordered completions |
+| `SimulatedDisk` | Rate, sync latency, capacity | Dropped and torn writes, wipe, old copy, corruption, truncation, I/O errors |
+| `SimulatedMapping` | Frames, page tables, leases, faulting instructions | Late retries, duplicate fault reports |
+| `SimulatedUps`, `SimulatedPowerSupply` | One UPS, and each machine's battery and suspend signal | Outages, a silent server |
+| `MetadataService` | Linearizable ensembles that need a majority | Timeouts whose write is applied late or never |
+
+A machine is charged processor time for each page that it protects or frees, and for each page entry that it visits. After an event
+of at least 1 ms it runs nothing for that long. A third of the seeds use slices of two pages.
+
+Simulated clients write a few words of each page. So half the seeds, and scripted tests by default, turn compression off, which
+loads the disks as incompressible pages do. They turn the cut cache off as often.

@@ -57,3 +57,11 @@ about as much as the hand-over images and the second procedure saved.
 | 582 with only the alarm events or groups | 18 ([W551](bugs/W551-mpi-move-after-failed-save.md)), 102 ([L552](bugs/L552-home-of-laptop-job.md)) and 289 ([L554](bugs/L554-two-nodes-with-one-link.md)) |
 
 The target of 10,000 was not reached. The stall of a detach, and 30 nodes leaving 1,000, were not measured again.
+
+## Departing and readmitted nodes
+
+Departing nodes take every step but the registration. If the reset is skipped, the read copies stay, and the hand-over moves just the directory
+entries whose home changes. A view change whose stop fails before any step is withdrawn. After a step, the space stays stopped until it closes.
+
+A readmitted node serves its fragments from the first step on, and becomes a home in the next view change. If its seal names an earlier cut, the
+leader first looks up every fragment of the last cut.
