@@ -112,3 +112,14 @@ If the leader's member answers no read for 1 s, the leader uses another controll
 A new leader takes the options of an open restore, the deadline of an alarm's freeze and the operator's override of a silent UPS from
 the record, and so too the time of the last request for a freeze. It takes the age of the last cut from the nodes' reports. A detach that it inherits has the configured deadline until its
 request is repeated.
+
+### The signal that stalls a client
+
+libfloe removes signal 33 from the masks of raw system calls too. A thread that blocks it in
+code that libfloe does not see is stalled only once another thread has
+run the handler. The same holds for over 64 threads that such code starts with `clone` within 100 ms.
+
+### Answers under a lease
+
+The leader confirms with etcd that it still leads before it answers from its record too, and a node answers from its own copy only under a lease. A client that is
+stopped keeps its lease after its node's process has ended. It also keeps a lock, by which the next process detects it (`linux/mapping/client_lock`).

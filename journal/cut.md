@@ -101,3 +101,7 @@ If the last safe moment falls in the first half of that time, it only stops the 
 ### Published manifests
 
 The leader publishes a root of manifests that covers every unmarked node before each sweep, and once there are 8 roots, so that they hold neither garbage nor the old copies of compacted pages.
+
+### The stop point of an export
+
+An export waits only for the transfers of its region, so it can leave out a silent node that is no home and owns none of its pages.

@@ -102,3 +102,9 @@ therefore makes those on one thread for each client. It waits for a short call f
 background call that makes no progress for 1 s. After that it withdraws the client's access by
 replacing the frames in the memfd, which costs the event loop a copy of them. The client's faults, and other clients' accesses to
 pages that were being mapped for it, wait until the lock is free. So does the exit of the node's process.
+
+## A client that holds its mmap lock
+
+An application that waits for a file server in `mmap` or `munmap` holds a kernel lock that blocks changes of its page table. So the node
+makes those changes on one thread for each client. If that thread is stuck, the node withdraws the client's access by replacing the frames
+in the memfd. The client's faults, accesses to pages that were being mapped for it, and the node's exit wait until the lock is free.

@@ -63,3 +63,16 @@ The manual gives the rules. These details were moved from it, and still hold.
 | `the cluster has run in two parts` | Two sets of nodes each went on without the other. | Name one set in `--without`, or empty its disks. |
 | `the cluster was created twice` | Reinstalled founders created a second cluster, and stored data in it. | Move this disk's files away to join the first. To read the second, stop the first's nodes and remove `disk/superseded-by-*`. |
 | `leads from an older cluster record` | The leader started from old copies of disks, and this node has later cuts. | Stop all nodes, put the right disks back or empty the old ones, and start the nodes. To keep the old state, empty this disk. |
+
+### What a power-on waits for
+
+| At a power-on | Floe | You |
+|---|---|---|
+| Half of the disks, or three, are read-only. | Waits, and names the error in the status. | Make them writable, or use `--without LIST`. |
+| Every node that answers has an empty or unmounted disk. | Waits. | Mount the disks, or start the other nodes. |
+| The disks are older than a cut or another change that a node remembers. | Waits for every member and its disk. If all answer with old copies, it restores their last cut. | Start them and mount the disks, or use `--without LIST`. |
+| At most two members have their disks, and the seeds name other nodes. | Waits for those too, since they may have joined after these disks were copied. It waits only `node_timeout` for former members, and for the nodes that were invited before an invited one. | Start them, remove them from the seeds, or use `--without LIST`. |
+
+A node whose `members.json` was copied or lost, as after a restore from a backup or a move to another machine, counts as silent until
+it has been admitted again. So a copied cluster starts once every member answers, or the others are named in `--without`.
+It also waits for an empty disk whose node remembers a later record.

@@ -91,3 +91,7 @@ full, with 97 and 179 MB still dirty, and `floe status` said `protected`. No swe
 of disk for each one, where the reservation assumes 1.25. With a delay of 450 ms in place of 250, the scripted test
 `FreezeWhoseReservedSpaceIsGoneExpiresThePreviousCut` still fails: three disks fill while two have room. Whether a change to the
 relays or the stragglers made this more likely was not bisected.
+
+## Running out of stripe ids
+
+A writer that has used half its ids asks for a sweep, which begins an epoch. From epoch 2^31 on, each stop point but an alarm's waits 1 s, so the remaining epochs last for decades.

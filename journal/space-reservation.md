@@ -67,3 +67,13 @@ system a controller frees a 2 MiB reserve for etcd. If that is taken too, the cl
 A disk with under half the capacity of the largest gets no fragments if it would block a rebuild, or leave the regions no room
 after a join or a loss, and if the other disks suffice. If only one or two remain, the status says `UNPROTECTED` and names the node.
 Add a node or enlarge that disk, and Floe uses it again by itself.
+
+## The rules in full
+
+| Rule | Enforced by |
+|---|---|
+| The stored and the dirty pages fill at most 85% of each disk. | Each writer, before a page becomes writable |
+| The dirty pages fit in 90%, even in the narrower stripes that are left if each set loses two holders. | The dirty limits |
+| The space of the dirty pages and the manifests, plus an eighth, stays free. | Each holder. While no cut is being flushed, it refuses writeback, compaction and migration that would take this space. |
+| A migration leaves the bytes that the disk would take of the dirty pages and of all credit, if its set lost two holders. Meanwhile the credit gets the room less the stored bytes, and at least half of it. | Each holder |
+| The jobs' output is limited, because the manifests include it. | Each job's home |

@@ -110,3 +110,10 @@ libfloe sets `no_new_privs` only in a program that
 
 For a few glibc functions, such as `open`, a breakpoint that is set before libfloe loads turns off that
   function's redirection, and libfloe says so.
+
+### Signals that end a lock wait
+
+- Without kernel-mode faults, glibc aborts if the lock's page leaves just as a wait begins. libfloe prevents that in code that opens a region and calls
+  `sem_init` or a `pthread_*attr_setpshared` function. Its waits then raise SIGSYS, so a signal handler or a `SIGEV_THREAD` function may post, but must not wait.
+  That also holds in a program that is not dumpable, or has another PID namespace's `/proc`.
+- In other programs a signal ends the waits, so a call such as `poll` can rarely fail with `EINTR`, and SIGABRT can replace SIGBUS.
