@@ -156,3 +156,8 @@ runs, which alternated between the builds. Step times are means of 3,000 steps t
 
 The pause is the start of a process, so it grows with the program's initialization and with the pages that it maps again.
 36616be was a release build, and this one had -O1. Not measured: a file server, and a large model.
+
+## Consecutive cuts, and other writers
+
+A cut that follows another with no step between them stores the same version, so what a new process writes at its start is undone too.
+Each log sums what its process adds to a file's size and checksum. A file that those sums do not explain has another writer (`file_history`).

@@ -105,3 +105,8 @@ The leader publishes a root of manifests that covers every unmarked node before 
 ### The stop point of an export
 
 An export waits only for the transfers of its region, so it can leave out a silent node that is no home and owns none of its pages.
+
+### The order in which restart cuts expire
+
+A restart cut in which the job has completed no step expires when disk space is low. The others expire only if writers are
+blocked and nothing else can be freed: one by one, the fewest steps first, and never the last one.

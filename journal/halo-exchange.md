@@ -114,3 +114,11 @@ the next hung too, if the sockets' buffers were smaller than the messages. A soc
 - A node holds three descriptors for each channel. An all-to-all exchange among hundreds of tasks of one node exhausts them, which fails the job.
 - A wait of over 100 ms turns on forwarding, so up to a ring of the next message travels twice.
 - The tasks' sockets have no priority over a flush. The Xeon's kernel has no `netem`, so no change was timed at a long round trip.
+
+## When a channel falls back to the nodes
+
+A byte stays in the sender's ring until it is acknowledged, and the receiver asks for forwarding while its socket is absent or late. So a
+broken socket loses nothing. The answer has the peer's progress, which reveals mismatched calls or a deadlock (`sync/cycle_detector`).
+
+If a task has left the step, the calls differ, or the job moves pages between nodes, all tasks repeat a direct collective through the nodes
+(`sync/direct_collective`).

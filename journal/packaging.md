@@ -86,3 +86,7 @@ except revoked ones and those that a node on this machine reports as detached.
 A node that is off gets the list when it returns. An etcd member checks the list at each new connection.
 
 If a second machine starts with the id of a running node, the others log `refusing a second node` until the first stops answering.
+
+## Limits of the metrics port
+
+The port keeps its newest 32 connections, each for at most 30 s and a request of 16 KiB.

@@ -91,3 +91,10 @@ steps took 1.50 and 1.57 s, against 2.45 and 2.43. After a death in `bench/recov
 
 Keeping clean frames across a restore is still not built. Old clients map the memfd until its truncation, so the frames would be copied, which
 saves only their decoding, and the three-dimensional model has 3% of constant pages.
+
+## Recording a first write
+
+The leader records a plain client's first write on each node after each cut. That write waits for one or two etcd transactions,
+and for the seals of a majority of the controllers. A node's tasks wait only once. The opening of a view change is sealed likewise. So a
+formation knows who has written if half of the controllers have their memory or their current disks, and otherwise marks every node. A power-on reads the same
+seals, so that it discards no such write either.
