@@ -4,6 +4,7 @@ The disks must have room for five times --size."""
 
 import argparse
 import os
+import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -14,6 +15,7 @@ from harness.processes import get_build_directory, get_program
 
 ORDERS = ("sequential", "random", "transposed")
 NODE = 2
+REFERENCE_PASS_COUNT = 7
 
 
 class Writer:
@@ -74,12 +76,13 @@ def measure_checkpoints(cluster: LocalCluster, arguments: argparse.Namespace) ->
         return pass_times
 
     for name in ("the first", "a later"):  # Only the first allocates the memory for copy-on-write.
-        writer.run_command("sequential")
+        # The loss is a small difference of large sums, so the error of a single reference pass would dominate it.
+        pass_seconds = statistics.median(writer.run_command("sequential") for _ in range(REFERENCE_PASS_COUNT))
         pass_times, seconds = time_call(rewrite_during_checkpoint)
         lost_seconds = sum(pass_times) - len(pass_times) * pass_seconds
         print(
             f"{name} checkpoint of {seconds:.2f} s cost {lost_seconds:.2f} s ({lost_seconds / seconds:.2f}); "
-            f"slowest pass: {writer.gigabytes / max(pass_times):.2f} GB/s",
+            f"the slowest pass took {max(pass_times):.2f} s in place of {pass_seconds:.2f}",
             flush=True,
         )
     writer.run_command("check")

@@ -27,6 +27,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "coherence.dense_chunk_mapped",
     "coherence.frames_prepared",
     "coherence.gradual_deletion",
+    "coherence.images_compressed",
     "coherence.invalidation_of_dropped_reader",
     "coherence.predicted_transfer",
     "coherence.read_of_dropped_hint_repeated",

@@ -20,9 +20,9 @@ TEST_F(MigrationCreditTest, SmallMigrationDoesNotHalveTheDirtyLimits) {
   options.node_count = 16;
   options.node.disk_size = 16 << 20;
   options.node.deadline = 1h;
-  options.world.disk.bytes_per_second = 100'000;
+  options.world.disk.bytes_per_second = 50'000;
   start_cluster();
-  store_pages(kNode1, {first_page, 1000}, 1);
+  store_pages(kNode1, {first_page, 2000}, 1);
   expect_completed(start_cut());
   run_for(5s);
   const uint64_t initial_count = sum_dirty_limits();

@@ -148,6 +148,27 @@ TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPagesAndNoEvict
   EXPECT_EQ(get_probe_count("coherence.eviction"), 0);
 }
 
+TEST_F(WriteAhead, CompressedImagesLetAWriterRewriteMoreThanTheSpareMemory) {
+  options.node.memory_limit = kPageCount * kPageSize * 5 / 4;
+  options.node.is_compression_enabled = true;
+  options.world.mapping.slice_page_count = 128;
+  start_cluster(kPageCount);
+  const std::vector<uint64_t> offsets = list_offsets(kPageCount);
+  count_faults(offsets, 7);
+  cluster->find_participant(kNode1)->get_store().set_buffer_limit(128 << 10);
+  set_sync_latency(200ms);
+  const Writeback& writeback = get_space(kNode1).get_writeback();
+  Future<wire::CutReplyT> cut = start_cut();
+  ASSERT_TRUE(wait_until([&] { return writeback.has_capture(); }));
+  count_faults(offsets, 8);
+  EXPECT_LT(writeback.get_written_count(), kPageCount / 4);
+  EXPECT_GT(get_probe_count("coherence.images_compressed"), 0);
+  expect_completed(std::move(cut));
+  EXPECT_EQ(writeback.get_image_frame_count(), 0);
+  cycle_power();
+  expect_values(offsets, 7);
+}
+
 TEST_F(WriteAhead, OnePassWithAShortStrideFillsNoChunk) {
   count_faults(list_offsets(kPageCount / 4, 4), 7);
   EXPECT_EQ(get_probe_count("coherence.chunk_filled"), 0);

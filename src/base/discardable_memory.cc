@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "base/background_destruction.h"
@@ -81,5 +82,17 @@ DiscardableMemory::~DiscardableMemory() {
 }
 
 void DiscardableMemory::allow_discard() const { ::madvise(bytes_.data(), bytes_.size(), MADV_FREE); }
+
+Buffer ArenaAllocator::allocate_buffer(size_t size) {
+  const std::scoped_lock lock(mutex_);
+  if (unused_bytes_.size() < size) {
+    const auto arena = std::make_shared<DiscardableMemory>(DiscardableMemory::kReusedSize);
+    unused_bytes_ = Buffer(arena, arena->get_bytes());
+  }
+  if (unused_bytes_.size() < size) {
+    return Buffer::allocate_aligned(size);
+  }
+  return std::exchange(unused_bytes_, unused_bytes_.slice(size, unused_bytes_.size() - size)).slice(0, size);
+}
 
 }  // namespace floe

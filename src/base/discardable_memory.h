@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <mutex>
 #include <span>
+
+#include "base/buffer.h"
 
 namespace floe {
 
@@ -29,6 +32,18 @@ class DiscardableMemory {
 
  private:
   std::span<std::byte> bytes_;
+};
+
+/// Allocates consecutive buffers from *arenas*, which are DiscardableMemory of kReusedSize. An arena is released with
+/// its last buffer, so the buffers should be freed in about the order of their allocation. Thread-safe.
+class ArenaAllocator {
+ public:
+  /// `size` is a multiple of the page size. The result is page-aligned and uninitialized.
+  Buffer allocate_buffer(size_t size);
+
+ private:
+  std::mutex mutex_;
+  Buffer unused_bytes_;  ///< Of the newest arena.
 };
 
 }  // namespace floe

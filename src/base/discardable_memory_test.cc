@@ -30,5 +30,22 @@ TEST(DiscardableMemoryTest, KeepsMemoryForReuseWithinTheLimit) {
   EXPECT_EQ(DiscardableMemory::get_kept_size(), 0);
 }
 
+TEST(ArenaAllocatorTest, ArenaIsKeptOnceItsLastBufferIsFreed) {
+  constexpr size_t kSize = DiscardableMemory::kReusedSize;
+  DiscardableMemory::set_reuse_limit(2 * kSize);
+  {
+    ArenaAllocator allocator;
+    Buffer first_buffer = allocator.allocate_buffer(kSize / 4);
+    Buffer second_buffer = allocator.allocate_buffer(kSize / 2);
+    EXPECT_EQ(second_buffer.data(), first_buffer.data() + kSize / 4);
+    EXPECT_EQ(allocator.allocate_buffer(kSize / 2).size(), kSize / 2);
+    first_buffer = {};
+    EXPECT_EQ(DiscardableMemory::get_kept_size(), 0);
+    second_buffer = {};
+    EXPECT_EQ(DiscardableMemory::get_kept_size(), kSize);
+  }
+  DiscardableMemory::set_reuse_limit(0);
+}
+
 }  // namespace
 }  // namespace floe

@@ -97,7 +97,7 @@ Future<> Space::discard_pages(Epoch epoch, std::vector<PageRun> ranges) {
 
 // Images free their frames as they are stored. More writeback would only delay that, and clean hot pages.
 void Space::handle_frame_shortage() {
-  if (cache_.is_short_without(writeback_.get_image_count())) {
+  if (cache_.is_short_without(writeback_.get_image_frame_count())) {
     writeback_.reduce_to(pages_.frames.get_limit() / 2);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "base/buffer.h"
@@ -8,6 +9,8 @@
 #include "store/location.h"
 
 namespace floe {
+
+class ArenaAllocator;
 
 /// Durable, immutable storage of pages: the part of the Store that coherence uses.
 class PageStore {
@@ -33,6 +36,17 @@ class PageStore {
   /// The result may be stripe 0 if all the pages are zero. The caller keeps no reference to `pages`, so that their
   /// memory is free once they are compressed.
   virtual Future<wire::Location> write_stripe(Buffer pages) = 0;
+
+  /// Compresses the whole `pages` of a stripe that will be written later. Returns nothing if they do not compress, and
+  /// otherwise their blocks, in memory from `allocator` unless that is null.
+  virtual Future<std::optional<Buffer>> compress_pages(Buffer /*pages*/,
+                                                       std::shared_ptr<ArenaAllocator> /*allocator*/) {
+    return std::optional<Buffer>();
+  }
+  /// `write_stripe` for the `blocks` that `compress_pages` has returned for `page_count` pages.
+  virtual Future<wire::Location> write_compressed_stripe(Buffer /*blocks*/, uint64_t /*page_count*/) {
+    return make_error(ErrorCode::kInvalidArgument, "this store does not compress pages");
+  }
 
   /// Returns `page_count` checksum-verified pages of one stripe, reading around bad and silent holders. Fails with
   /// kDataLoss if they can never be read, or kUnavailable if too many holders are silent; either names the nodes.

@@ -157,13 +157,24 @@ void Store::close_stripes_later(std::vector<wire::Location> stripes) {
 }
 
 Future<wire::Location> Store::write_stripe(Buffer pages) {
+  return complete_write(components_->writer.write_pages(std::move(pages)));
+}
+
+Future<std::optional<Buffer>> Store::compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator) {
+  return components_->writer.compress_pages(std::move(pages), std::move(allocator));
+}
+
+Future<wire::Location> Store::write_compressed_stripe(Buffer blocks, uint64_t page_count) {
+  return complete_write(components_->writer.write_compressed_pages(std::move(blocks), page_count));
+}
+
+Future<wire::Location> Store::complete_write(Future<wire::Location> write) {
   Promise<wire::Location> promise;
   Future<wire::Location> future = promise.get_future();
-  components_->writer.write_pages(std::move(pages))
-      .then(guard([this, promise = std::move(promise)](Result<wire::Location> stripe) mutable {
-        promise.set(stripe);
-        close_stripes_later(stripe ? std::vector{*stripe} : std::vector<wire::Location>());
-      }));
+  write.then(guard([this, promise = std::move(promise)](Result<wire::Location> stripe) mutable {
+    promise.set(stripe);
+    close_stripes_later(stripe ? std::vector{*stripe} : std::vector<wire::Location>());
+  }));
   return future;
 }
 

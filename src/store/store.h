@@ -59,6 +59,8 @@ class Store : public PageStore, public AsyncScope {
   void set_pending_page_count(uint64_t page_count) override;
   Future<> wait_for_write_capacity() override;
   Future<wire::Location> write_stripe(Buffer pages) override;
+  Future<std::optional<Buffer>> compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator) override;
+  Future<wire::Location> write_compressed_stripe(Buffer blocks, uint64_t page_count) override;
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count) override;
   void expedite_reads(uint64_t stripe_id) override;
   bool may_holder_return(const wire::Location& location) const override;
@@ -130,6 +132,8 @@ class Store : public PageStore, public AsyncScope {
 
   Future<> wait_for_placement();
   Future<> wait_for_resumed_write_capacity();
+  /// Delivers the result of `write`, and then closes its stripe.
+  Future<wire::Location> complete_write(Future<wire::Location> write);
   /// Posts the closing of `stripes`, so that it follows the delivery of a result that was just set.
   void close_stripes_later(std::vector<wire::Location> stripes);
   Future<wire::BlobT> write_blob_stripes(Buffer bytes);

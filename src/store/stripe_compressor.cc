@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "store/compressed_stripe.h"
 
@@ -29,6 +30,10 @@ double StripeCompressor::estimate_seconds(double byte_count, CompressionEffort e
 
 // If the processor is the limit, the pool's queue grows while the path drains. Raw stripes then keep the path busy.
 CompressionEffort StripeCompressor::choose_effort(uint64_t byte_count, const Path& path) const {
+  // Writers then wait for the processor, and a raw stripe takes more of it on the links than its compression does.
+  if (pending_ahead_count_ > 0 && path.may_tasks_run) {
+    return CompressionEffort::kFast;
+  }
   const auto thread_count = static_cast<double>(compute_.get_thread_limit());
   const auto size = static_cast<double>(byte_count);
   const double delay_seconds = pending_seconds_ / thread_count + estimate_seconds(size, CompressionEffort::kFast);
@@ -46,17 +51,37 @@ CompressionEffort StripeCompressor::choose_effort(uint64_t byte_count, const Pat
 }
 
 Future<std::optional<Buffer>> StripeCompressor::compress_pages(Buffer pages, Path path) {
+  const CompressionEffort effort = choose_effort(pages.size(), path);
+  return run_compression(std::move(pages), effort, nullptr);
+}
+
+Future<std::optional<Buffer>> StripeCompressor::compress_pages_ahead(Buffer pages,
+                                                                     std::shared_ptr<ArenaAllocator> allocator) {
+  ++pending_ahead_count_;
+  std::optional<Buffer> blocks =
+      co_await run_compression(std::move(pages), CompressionEffort::kFast, std::move(allocator));
+  --pending_ahead_count_;
+  co_return std::move(blocks);
+}
+
+Future<std::optional<Buffer>> StripeCompressor::run_compression(Buffer pages, CompressionEffort effort,
+                                                                std::shared_ptr<ArenaAllocator> allocator) {
   const uint64_t byte_count = pages.size();
   const auto size = static_cast<double>(byte_count);
-  const CompressionEffort effort = choose_effort(byte_count, path);
   const double estimated_seconds = estimate_seconds(size, effort);
   pending_seconds_ += estimated_seconds;
   const double stripes_per_thread =
       std::max(1.0, static_cast<double>(++pending_count_) / static_cast<double>(compute_.get_thread_limit()));
   const TimePoint start = clock_.now();
   const std::optional<double> expected_fraction = has_sample_ ? std::optional(stored_fraction_) : std::nullopt;
-  auto compress = [pages = std::move(pages), effort, expected_fraction]() -> Result<std::optional<Buffer>> {
-    return compress_stripe(pages, effort, expected_fraction);
+  auto compress = [pages = std::move(pages), effort, expected_fraction,
+                   allocator = std::move(allocator)]() -> Result<std::optional<Buffer>> {
+    std::optional<Buffer> blocks = compress_stripe(pages, effort, expected_fraction);
+    if (allocator && blocks && !blocks->empty()) {
+      const Buffer source = std::exchange(*blocks, allocator->allocate_buffer(blocks->size()));
+      std::ranges::copy(source.span(), blocks->data());
+    }
+    return blocks;
   };
   std::optional<Buffer> blocks = co_await compute_.run_if_large<std::optional<Buffer>>(byte_count, std::move(compress));
   --pending_count_;

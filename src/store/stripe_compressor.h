@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/buffer.h"
+#include "base/discardable_memory.h"
 #include "env/clock.h"
 #include "env/compute_pool.h"
 #include "store/unit_codec.h"
@@ -26,8 +28,12 @@ class StripeCompressor : public AsyncScope {
   CompressionEffort choose_effort(uint64_t byte_count, const Path& path) const;
   /// Returns the result of `compress_stripe`.
   Future<std::optional<Buffer>> compress_pages(Buffer pages, Path path);
+  /// The same for a stripe that will be written later, in memory from `allocator` unless that is null.
+  Future<std::optional<Buffer>> compress_pages_ahead(Buffer pages, std::shared_ptr<ArenaAllocator> allocator);
 
  private:
+  Future<std::optional<Buffer>> run_compression(Buffer pages, CompressionEffort effort,
+                                                std::shared_ptr<ArenaAllocator> allocator);
   /// The time that one thread needs.
   double estimate_seconds(double byte_count, CompressionEffort effort) const;
 
@@ -40,6 +46,7 @@ class StripeCompressor : public AsyncScope {
   // The stripes on the compute pool, and the sum of their estimated times.
   size_t pending_count_ = 0;
   double pending_seconds_ = 0;
+  size_t pending_ahead_count_ = 0;  ///< The part of `pending_count_` from `compress_pages_ahead`.
 };
 
 }  // namespace floe::store

@@ -23,6 +23,18 @@ TEST(StripeCompressorTest, EffortFallsAsThePathOutrunsTheProcessor) {
   EXPECT_EQ(compressor.choose_effort(pages.size(), {10e9, 200 << 20}), CompressionEffort::kFast);
 }
 
+TEST(StripeCompressorTest, StripesThatAreCompressedAheadMakeNoStripeOfACheckpointRaw) {
+  sim::SimulatedWorld world(1);
+  StripeCompressor compressor(world.get_machine(0).clock, world.get_machine(0).compute);
+  const Buffer pages = make_pages(1024, PageKind::kMaskedDoubles);
+  for (size_t index = 0; index < world.options.compute.thread_limit; ++index) {
+    compressor.compress_pages_ahead(pages, nullptr).detach();
+  }
+  EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 10e9, .may_tasks_run = true}),
+            CompressionEffort::kFast);
+  EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 10e9}), CompressionEffort::kZeroPagesOnly);
+}
+
 TEST(StripeCompressorTest, CompressedStripesSurviveLostDisksARecodingAndASweep) {
   SimulatedCluster cluster(12, make_slow_options());
   const std::vector<WrittenStripe> stripes = *cluster.run(cluster.flush_pages(0, make_mixed_pages(3000, 1)));

@@ -128,11 +128,22 @@ Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
     co_return co_await write_page_blocks(std::move(pages));
   }
   pages = Buffer();
-  if (blocks->empty()) {
+  co_return co_await write_compressed_pages(*blocks, page_count);
+}
+
+Future<std::optional<Buffer>> StripeWriter::compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator) {
+  if (!is_compression_enabled_) {
+    return std::optional<Buffer>();
+  }
+  return compressor_.compress_pages_ahead(std::move(pages), std::move(allocator));
+}
+
+Future<wire::Location> StripeWriter::write_compressed_pages(Buffer blocks, uint64_t page_count) {
+  if (blocks.empty()) {
     count_probe<"store.zero_stripe">();
     co_return wire::Location();
   }
-  const wire::Location stripe = co_await write_page_blocks(*blocks);
+  const wire::Location stripe = co_await write_page_blocks(std::move(blocks));
   co_return advance_location(stripe, compute_density(stripe.stripe_page_count(), page_count) * kMaxStripePageCount);
 }
 

@@ -41,6 +41,9 @@ class StripeWriter : public AsyncScope {
   Future<wire::Location> write_blocks(Buffer blocks);
   /// The same, but compresses `pages` first.
   Future<wire::Location> write_pages(Buffer pages);
+  /// The two halves of `write_pages`, as PageStore describes them.
+  Future<std::optional<Buffer>> compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator);
+  Future<wire::Location> write_compressed_pages(Buffer blocks, uint64_t page_count);
   void close_stripe(const wire::Location& stripe) { open_stripes_.erase(stripe.stripe()); }
   std::vector<wire::Location> get_open_stripes() const;
 

@@ -5,9 +5,9 @@
 namespace floe {
 namespace {
 
-Future<Buffer> wait_for_copies(std::vector<Future<>> copies, Buffer data) {
+Future<StripeBuffer::Contents> wait_for_copies(std::vector<Future<>> copies, Buffer data) {
   co_await wait_for_all(std::move(copies));
-  co_return std::move(data);
+  co_return StripeBuffer::Contents{std::move(data)};
 }
 
 }  // namespace
@@ -25,7 +25,10 @@ void StripeBuffer::append_frames(PageMapping& mapping, std::vector<PageRun> runs
   copies_.push_back(mapping.copy_frames(std::move(runs), data_.slice(offset, page_count_ * kPageSize - offset)));
 }
 
-Future<Buffer> StripeBuffer::take_data() {
+Future<StripeBuffer::Contents> StripeBuffer::take_contents() {
+  if (contents_) {
+    return *std::exchange(contents_, std::nullopt);
+  }
   return wait_for_copies(std::exchange(copies_, {}), std::exchange(data_, {}).slice(0, page_count_ * kPageSize));
 }
 

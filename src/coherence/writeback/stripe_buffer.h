@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/future.h"
@@ -10,24 +11,34 @@ namespace floe {
 /// The copies of the pages of one future stripe. The compute pool makes them.
 class StripeBuffer {
  public:
+  struct Contents {
+    /// The pages, or the result of PageStore::compress_pages for them.
+    Buffer bytes;
+    bool is_compressed = false;
+  };
+
   /// `storage` is whole, aligned pages.
-  explicit StripeBuffer(Buffer storage) : data_(std::move(storage)) {}
+  explicit StripeBuffer(Buffer storage) : data_(std::move(storage)), capacity_(data_.size() / kPageSize) {}
 
   uint64_t get_page_count() const { return page_count_; }
-  uint64_t get_free_count() const { return data_.size() / kPageSize - page_count_; }
+  uint64_t get_free_count() const { return capacity_ - page_count_; }
   /// The pages, in the order of their copies.
   const std::vector<PageRun>& get_runs() const { return runs_; }
 
   /// Appends the present contents of `runs`, which are write-protected and fit.
   void append_frames(PageMapping& mapping, std::vector<PageRun> runs);
   /// Completes with the bytes once all are copied. The buffer keeps only their runs and their count.
-  Future<Buffer> take_data();
+  Future<Contents> take_contents();
+  /// Gives a full buffer, whose contents have been taken, the result of the next `take_contents`.
+  void set_contents(Future<Contents> contents) { contents_ = std::move(contents); }
 
  private:
   Buffer data_;
+  uint64_t capacity_;
   uint64_t page_count_ = 0;
   std::vector<PageRun> runs_;
   std::vector<Future<>> copies_;
+  std::optional<Future<Contents>> contents_;
 };
 
 }  // namespace floe

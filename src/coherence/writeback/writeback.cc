@@ -245,10 +245,12 @@ Future<> Writeback::submit_batches() {
     }
     const uint64_t first_slot = first_slots.front();
     first_slots.pop_front();
-    Buffer data = co_await batches_.at(first_slot).buffer.take_data();
-    store_.write_stripe(std::move(data)).then(guard([this, first_slot](Result<wire::Location> location) {
-      complete_batch(first_slot, *location);
-    }));
+    StripeBuffer& buffer = batches_.at(first_slot).buffer;
+    StripeBuffer::Contents contents = co_await buffer.take_contents();
+    Future<wire::Location> write =
+        contents.is_compressed ? store_.write_compressed_stripe(std::move(contents.bytes), buffer.get_page_count())
+                               : store_.write_stripe(std::move(contents.bytes));
+    write.then(guard([this, first_slot](Result<wire::Location> location) { complete_batch(first_slot, *location); }));
   }
 }
 
@@ -364,7 +366,7 @@ void Writeback::complete_batch(uint64_t first_slot, const wire::Location& locati
   }
   written_count_ += batch.buffer.get_page_count();
   batched_image_count_ -= batch.image_count;
-  pages_.frames.release(batch.image_count);
+  release_image_frames(batch.frame_count);
   if (has_stalled_recently()) {
     pages_.dirty.release_gradually(batch.credit_count);
   } else {

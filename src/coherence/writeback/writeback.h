@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/discardable_memory.h"
 #include "base/lru_list.h"
 #include "coherence/pages/extents.h"
 #include "coherence/pages/local_pages.h"
@@ -47,6 +48,7 @@ constexpr uint64_t get_high_watermark(uint64_t credit_count) {
 ///
 /// An *image* is the copy of a captured page that is made before the page changes or leaves. Images take frames and
 /// disk space, but no credit until they enter a batch: a freeze abandons the capture first, which frees them.
+/// Images that wait behind many others are compressed at once, and then take only the frames of their blocks.
 ///
 /// writeback_capture.cc has the members that concern captures and images.
 class Writeback : public AsyncScope {
@@ -73,7 +75,7 @@ class Writeback : public AsyncScope {
   /// The images that are in no batch and hold no credit.
   uint64_t get_uncharged_image_count() const;
   /// The frames that images take.
-  uint64_t get_image_count() const { return batched_image_count_ + (capture_ ? capture_->image_count : 0); }
+  uint64_t get_image_frame_count() const { return image_frame_count_; }
   /// The pages made durable so far.
   uint64_t get_written_count() const { return written_count_; }
 
@@ -121,12 +123,22 @@ class Writeback : public AsyncScope {
     StripeBuffer buffer;
     std::vector<bool> captured_slots;  ///< For each slot, whether the current capture waits for it.
     uint64_t image_count = 0;
+    uint64_t frame_count = 0;
     uint64_t credit_count = 0;
+  };
+  struct ImageStripe {
+    StripeBuffer buffer;
+    uint64_t number = 0;  ///< Consecutive, and never reused by a later capture.
+    bool is_compressed_when_full = false;
+    uint64_t frame_count = 0;
   };
   struct Capture {
     FlushedPages result;
-    std::deque<StripeBuffer> images;
-    Buffer unused_arena;  ///< What the images have left of their newest DiscardableMemory.
+    std::deque<ImageStripe> images;
+    /// The memory of a large capture's images is kept for the next one. Null in a small capture.
+    std::shared_ptr<ArenaAllocator> allocator;
+    /// So many further stripes of images stay raw, since earlier ones did not compress.
+    uint64_t raw_stripe_count = 0;
     uint64_t image_count = 0;
     PageSet unchanged_pages;  ///< The dirty pages that still equal their copy in `images`.
     bool images_take_credit = false;
@@ -166,7 +178,12 @@ class Writeback : public AsyncScope {
 
   /// Makes images of the captured pages of `range`, and returns their number. It charges no credit.
   uint64_t make_images(PageRun range);
-  Buffer allocate_image_buffer();
+  ImageStripe create_image_stripe();
+  Future<StripeBuffer::Contents> compress_images(uint64_t stripe_number, uint64_t image_count,
+                                                 Future<StripeBuffer::Contents> copies);
+  /// Returns null if the stripe has entered a batch, or its capture has ended.
+  ImageStripe* find_image_stripe(uint64_t stripe_number);
+  void release_image_frames(uint64_t frame_count);
   /// The same as `make_images` for pages that are about to change or leave. Returns the credit that the new images
   /// take.
   uint64_t preserve_captured_pages(PageRun range);
@@ -211,6 +228,9 @@ class Writeback : public AsyncScope {
   std::map<uint64_t, Batch> batches_;  ///< By the number of the first slot.
   uint64_t next_slot_ = 1;
   uint64_t batched_image_count_ = 0;
+  uint64_t image_frame_count_ = 0;
+  uint64_t image_stripe_count_ = 0;
+  uint64_t compressing_image_count_ = 0;
   std::optional<Capture> capture_;
   Condition has_work_;
   Condition batch_completed_;

@@ -2,11 +2,18 @@
 #include <algorithm>
 
 #include "base/background_destruction.h"
-#include "base/discardable_memory.h"
 #include "base/probe.h"
 #include "coherence/writeback/writeback.h"
 
 namespace floe {
+namespace {
+
+constexpr uint64_t kMinArenaCaptureSize = 4 * DiscardableMemory::kReusedSize;
+/// Bounds the queue of the compute pool if the pages compress more slowly than they are copied.
+constexpr uint64_t kMaxCompressingImageCount = (uint64_t{128} << 20) / kPageSize;
+constexpr uint64_t kRawStripesAfterFailure = 8;
+
+}  // namespace
 
 Writeback::~Writeback() { destroy_capture(); }
 
@@ -77,7 +84,9 @@ void Writeback::abandon_capture() {
   if (capture_->image_count > 0) {
     count_probe<"coherence.images_freed">();
   }
-  pages_.frames.release(capture_->image_count);
+  for (const ImageStripe& stripe : capture_->images) {
+    release_image_frames(stripe.frame_count);
+  }
   pages_.dirty.release(capture_->image_count - get_uncharged_image_count());
   destroy_capture();
   update_dirty_limit();
@@ -127,33 +136,79 @@ uint64_t Writeback::make_images(PageRun range) {
   for (const PageRun run : pages_.captured_pages.find_runs(range)) {
     image_count += run.count;
   }
-  std::deque<StripeBuffer>& images = capture_->images;
-  for (uint64_t remaining_count = image_count; remaining_count > 0;) {
-    if (images.empty() || images.back().get_free_count() == 0) {
-      images.emplace_back(allocate_image_buffer());
-    }
-    const uint64_t page_count = std::min(remaining_count, images.back().get_free_count());
-    images.back().append_frames(pages_.mapping, pages_.captured_pages.erase_first(page_count, range.first));
-    remaining_count -= page_count;
-  }
-  capture_->image_count += image_count;
+  // Before any compression, which may release the frames at once.
+  image_frame_count_ += image_count;
   pages_.frames.charge(image_count);
+  std::deque<ImageStripe>& images = capture_->images;
+  for (uint64_t remaining_count = image_count; remaining_count > 0;) {
+    if (images.empty() || images.back().buffer.get_free_count() == 0) {
+      images.push_back(create_image_stripe());
+    }
+    ImageStripe& stripe = images.back();
+    StripeBuffer& buffer = stripe.buffer;
+    const uint64_t page_count = std::min(remaining_count, buffer.get_free_count());
+    buffer.append_frames(pages_.mapping, pages_.captured_pages.erase_first(page_count, range.first));
+    remaining_count -= page_count;
+    capture_->image_count += page_count;
+    stripe.frame_count += page_count;
+    if (stripe.is_compressed_when_full && buffer.get_free_count() == 0) {
+      buffer.set_contents(compress_images(stripe.number, buffer.get_page_count(), buffer.take_contents()));
+    }
+  }
   return image_count;
 }
 
-// The memory of a large capture's images is kept for the next one.
-Buffer Writeback::allocate_image_buffer() {
-  constexpr size_t kArenaSize = DiscardableMemory::kReusedSize;
+// The raw copy of a stripe that is compressed lives briefly, so it takes a cached block and no part of an arena.
+Writeback::ImageStripe Writeback::create_image_stripe() {
+  Capture& capture = *capture_;
+  if (!capture.allocator && capture.remaining_count * kPageSize >= kMinArenaCaptureSize) {
+    capture.allocator = std::make_shared<ArenaAllocator>();
+  }
+  const bool is_compressed = capture.image_count >= pages_.mapping.get_slice_page_count() &&
+                             capture.raw_stripe_count == 0 && compressing_image_count_ < kMaxCompressingImageCount;
+  capture.raw_stripe_count -= capture.raw_stripe_count > 0 ? 1 : 0;
   const size_t size = store_.get_stripe_capacity() * kPageSize;
-  Buffer& arena = capture_->unused_arena;
-  if (arena.size() < size && capture_->remaining_count * kPageSize >= 4 * kArenaSize) {
-    const auto memory = std::make_shared<DiscardableMemory>(kArenaSize);
-    arena = Buffer(memory, memory->get_bytes());
+  return {.buffer = StripeBuffer(capture.allocator && !is_compressed ? capture.allocator->allocate_buffer(size)
+                                                                     : Buffer::allocate_aligned(size)),
+          .number = image_stripe_count_++,
+          .is_compressed_when_full = is_compressed};
+}
+
+Future<StripeBuffer::Contents> Writeback::compress_images(uint64_t stripe_number, uint64_t image_count,
+                                                          Future<StripeBuffer::Contents> copies) {
+  compressing_image_count_ += image_count;
+  StripeBuffer::Contents contents = co_await std::move(copies);
+  std::optional<Buffer> blocks;
+  if (find_image_stripe(stripe_number) != nullptr) {
+    blocks = co_await store_.compress_pages(contents.bytes, capture_->allocator);
   }
-  if (arena.size() < size) {
-    return Buffer::allocate_aligned(size);
+  compressing_image_count_ -= image_count;
+  ImageStripe* const stripe = find_image_stripe(stripe_number);
+  if (!blocks) {
+    if (stripe != nullptr) {
+      capture_->raw_stripe_count += kRawStripesAfterFailure;
+    }
+    co_return std::move(contents);
   }
-  return std::exchange(arena, arena.slice(size, arena.size() - size)).slice(0, size);
+  count_probe<"coherence.images_compressed">();
+  if (stripe != nullptr) {
+    const uint64_t saved_count = image_count - std::min(image_count, count_pages(blocks->size()));
+    stripe->frame_count -= saved_count;
+    release_image_frames(saved_count);
+  }
+  co_return StripeBuffer::Contents{.bytes = *std::move(blocks), .is_compressed = true};
+}
+
+Writeback::ImageStripe* Writeback::find_image_stripe(uint64_t stripe_number) {
+  if (!capture_ || capture_->images.empty() || stripe_number < capture_->images.front().number) {
+    return nullptr;
+  }
+  return &capture_->images.at(stripe_number - capture_->images.front().number);
+}
+
+void Writeback::release_image_frames(uint64_t frame_count) {
+  image_frame_count_ -= frame_count;
+  pages_.frames.release(frame_count);
 }
 
 // Images leave the writers some credit, unless the writers would take it all and starve the checkpoint. One batch may
@@ -164,11 +219,12 @@ bool Writeback::can_send_images() const {
   }
   const uint64_t spared_count = is_overflowing() && has_stalled_recently() ? 0 : credit_count_ / 64;
   return capture_->images_take_credit || batched_image_count_ == 0 ||
-         pages_.dirty.get_used() + capture_->images.front().get_page_count() + spared_count <= credit_count_;
+         pages_.dirty.get_used() + capture_->images.front().buffer.get_page_count() + spared_count <= credit_count_;
 }
 
 Writeback::Batch Writeback::take_image_batch() {
-  Batch batch{.buffer = std::move(capture_->images.front())};
+  ImageStripe& stripe = capture_->images.front();
+  Batch batch{.buffer = std::move(stripe.buffer), .frame_count = stripe.frame_count};
   capture_->images.pop_front();
   batch.image_count = batch.buffer.get_page_count();
   capture_->image_count -= batch.image_count;

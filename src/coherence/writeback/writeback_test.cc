@@ -29,12 +29,23 @@ class SlowStore : public PageStore {
     clock_.schedule(kStripeTime, [location, promise = std::move(promise)]() mutable { promise.set(location); });
     return future;
   }
+  Future<std::optional<Buffer>> compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> /*allocator*/) override {
+    ++compression_count;
+    co_await sleep_for(clock_, 1ms);
+    co_return are_pages_compressible ? std::optional(pages.slice(0, pages.size() / 4)) : std::nullopt;
+  }
+  Future<wire::Location> write_compressed_stripe(Buffer blocks, uint64_t page_count) override {
+    EXPECT_EQ(4 * blocks.size(), page_count * kPageSize);
+    return write_stripe(Buffer::allocate(page_count * kPageSize));
+  }
   void expedite_reads(uint64_t /*stripe_id*/) override {}
   Future<Buffer> read_pages(wire::Location /*first*/, uint32_t /*page_count*/) override {
     return make_error(ErrorCode::kUnavailable, "the test store keeps no data");
   }
 
   uint64_t stripe_count = 0;
+  uint64_t compression_count = 0;
+  bool are_pages_compressible = true;
 
  private:
   Clock& clock_;
@@ -198,6 +209,58 @@ TEST_F(WritebackTest, AbandonedCaptureFreesItsUnsentImages) {
   scheduler_.run_for(1min);
   EXPECT_EQ(store_.stripe_count, 1);
   EXPECT_EQ(pages_.dirty.get_used(), 800);
+}
+
+/// The first slice of images, which is 82 stripes, stays raw.
+class ImageCompressionTest : public WritebackTest {
+ protected:
+  static constexpr uint64_t kPageCount = 120 * kStripePageCount;
+
+  ImageCompressionTest() {
+    set_credit(4 * kPageCount, 4 * kPageCount);
+    write_pages(kPageCount);
+  }
+
+  void rewrite_pages(Duration stripe_period) {
+    for (PageIndex page = 0; page < kPageCount; page += kStripePageCount) {
+      writeback_.mark_dirty({page, kStripePageCount});
+      scheduler_.run_for(stripe_period);
+    }
+  }
+};
+
+TEST_F(ImageCompressionTest, WaitingImagesTakeOnlyTheFramesOfTheirBlocks) {
+  Future<FlushedPages> pages = capture_all_pages();
+  rewrite_pages(100us);
+  scheduler_.run_for(kStripeTime / 2);
+  EXPECT_GT(store_.compression_count, 30);
+  EXPECT_EQ(pages_.frames.get_used(), kPageCount - store_.compression_count * kStripePageCount * 3 / 4);
+  EXPECT_EQ(writeback_.get_image_frame_count(), pages_.frames.get_used());
+  scheduler_.run_for(1min);
+  EXPECT_EQ(pages.take_result()->stored_page_count, kPageCount);
+  EXPECT_EQ(pages_.frames.get_used(), 0);
+}
+
+TEST_F(ImageCompressionTest, CompressionThatOutlastsItsCaptureReleasesNoFrames) {
+  capture_all_pages().detach();
+  rewrite_pages(10us);
+  Future<FlushedPages> pages = capture_all_pages();
+  rewrite_pages(10us);
+  writeback_.abandon_capture();
+  scheduler_.run_for(1min);
+  EXPECT_GT(store_.compression_count, 0);
+  EXPECT_EQ(pages_.frames.get_used(), 0);
+  EXPECT_EQ(writeback_.get_image_frame_count(), 0);
+}
+
+TEST_F(ImageCompressionTest, IncompressibleImagesGetFewAttempts) {
+  store_.are_pages_compressible = false;
+  Future<FlushedPages> pages = capture_all_pages();
+  rewrite_pages(500us);
+  scheduler_.run_for(1min);
+  EXPECT_THAT(store_.compression_count, testing::AllOf(testing::Gt(0), testing::Lt(10)));
+  EXPECT_EQ(pages.take_result()->stored_page_count, kPageCount);
+  EXPECT_EQ(pages_.frames.get_used(), 0);
 }
 
 TEST_F(WritebackTest, CaptureCompletesAfterAllCreditIsLost) {
