@@ -97,6 +97,12 @@ TEST_F(FirstTouch, WritesAfterAReadOfTheWholeRegion) {
   EXPECT_LT(count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset)), 8 * kChunkCount);
 }
 
+TEST_F(FirstTouch, StreamPrefetchesZeroPagesThatAnotherWriterHasRead) {
+  store(kNode2, first_page, 9);
+  expect_pages(kNode2, {first_page + 1, kPageCount - 1}, 0);
+  EXPECT_LT(count_round_trips(kNode1, list_offsets(kPageCount, std::identity())), 5 * kChunkCount);
+}
+
 TEST_F(FirstTouch, DensePassTakesFewFaults) {
   count_round_trips(kNode1, list_offsets(kPageCount, get_interleaved_offset));
   EXPECT_GT(get_probe_count("coherence.dense_chunk_mapped"), 0);

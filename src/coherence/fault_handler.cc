@@ -166,8 +166,8 @@ void FaultHandler::request_next_pages(Thread& thread, const PageFault& fault, Pa
                                          [&](PageRun zero_run) { map_unfaulted_run(fault, zero_run); });
     }
   }
-  if (thread.request->is_first_write) {
-    // A page that a claim did not get belongs to another node's partition.
+  if (thread.request->is_first_write && !thread.is_taking_ownership) {
+    // A page that a claim did not get belongs to another node's partition, unless the stream has just taken such pages.
     prefetch_run = pages_.table.take_while(prefetch_run,
                                            [](PageIndex /*page*/, const PageEntry& entry) { return entry.is_owned(); });
   }
