@@ -77,6 +77,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "sim.alarm_discarded_group",
     "store.busy_set_skipped",
     "store.damaged_batch_header",
+    "store.deferred_read",
     "store.zero_stripe",
 });
 

@@ -25,6 +25,9 @@ constexpr double kMaxBacklogSeconds = 2;
 constexpr Duration kFlushIdleTime = 1s;
 constexpr Duration kCompactionPollPeriod = 100ms;
 constexpr Duration kMaxCompactionDeferral = 1min;
+/// A batch takes longer only if it has a fragment from a time at which the disk was much faster.
+constexpr double kWritePieceSeconds = 1.5;
+constexpr uint64_t kMinWritePieceSize = 256 << 10;
 /// Writers wait no longer than this for a disk that frees no segment.
 constexpr Duration kMaxSegmentReclaimTime = 5s;
 /// Longer than a heartbeat period, and than the delay until a migration is retried.
@@ -254,6 +257,27 @@ Future<> FragmentStorage::write_queued_batches() {
   co_return Ok{};
 }
 
+// Only a completed write shows that a slow disk does not hang.
+Future<> FragmentStorage::write_in_pieces(std::string name, uint64_t offset, std::vector<Buffer> parts) {
+  const uint64_t piece_size = std::max(
+      kMinWritePieceSize, static_cast<uint64_t>(get_write_rate() * kWritePieceSeconds) / kPageSize * kPageSize);
+  std::vector<Buffer> piece;
+  uint64_t size = 0;
+  for (Buffer& part : parts) {
+    while (size + part.size() > piece_size) {
+      const uint64_t head_size = piece_size - std::exchange(size, 0);
+      if (head_size > 0) {
+        piece.push_back(part.slice(0, head_size));
+        part = part.slice(head_size, part.size() - head_size);
+      }
+      co_await monitored_disk_.write(name, std::exchange(offset, offset + piece_size), std::move(piece));
+      piece.clear();
+    }
+    size += piece.emplace_back(std::move(part)).size();
+  }
+  co_return co_await monitored_disk_.write(name, offset, std::move(piece));
+}
+
 Future<> FragmentStorage::write_batch() {
   store::StoredFragments fragments(batch_.size());
   std::vector<Buffer> parts(1);
@@ -272,7 +296,7 @@ Future<> FragmentStorage::write_batch() {
   running_batch_bytes_ = data_size;
   rate_meter_.begin_batch(data_size);
   const std::string name = store::get_segment_name(open_segment_);
-  Result<> result = co_await monitored_disk_.write(name, offset, std::move(parts)).as_result();
+  Result<> result = co_await write_in_pieces(name, offset, std::move(parts)).as_result();
   if (result) {
     rate_meter_.begin_sync();
     result = co_await monitored_disk_.sync(name).as_result();

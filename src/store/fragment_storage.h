@@ -144,6 +144,7 @@ class FragmentStorage : public AsyncScope {
   void handle_hang();
   Future<> write_queued_batches();
   Future<> write_batch();
+  Future<> write_in_pieces(std::string name, uint64_t offset, std::vector<Buffer> parts);
   Future<> close_segment();
   Future<> write_index(store::SegmentNumber segment, store::StoredFragments fragments);
 

@@ -52,6 +52,17 @@ class FragmentStorageTest : public testing::Test {
   std::optional<FragmentStorage> storage;
 };
 
+TEST_F(FragmentStorageTest, FragmentThatTakesLongerThanTheHangTimeoutIsStored) {
+  disk.get_options().bytes_per_second = 50'000;
+  ASSERT_TRUE(reopen_storage());
+  const wire::FragmentId id = make_fragment_id({make_stripe_id(5, NodeId{0}, 0), 1, 256, 0}, 1, 0);
+  const Blocks blocks = add_checksums(id, make_random_bytes(256 * kPageSize, 1));
+  ASSERT_TRUE(scheduler.run_until_ready(storage->append_fragment(id, blocks, 1)));
+  disk.get_options().bytes_per_second = 0;
+  ASSERT_TRUE(reopen_storage());
+  EXPECT_TRUE(scheduler.run_until_ready(storage->verify_fragment(id)));
+}
+
 TEST_F(FragmentStorageTest, IndexLoadsWithoutReadingTheData) {
   ASSERT_TRUE(append_fragments(0, 100));
   const uint64_t initial_bytes = disk.get_counters().read_bytes;

@@ -12,6 +12,11 @@ constexpr uint64_t kMaxRelayedBytes = uint64_t{64} << 20;
 constexpr double kLoadSeconds = 0.25;
 /// The fragments of a flush that progresses arrive within this time of each other.
 constexpr Duration kMaxFragmentGap = 1s;
+/// A read is answered within this time, which is well below the reader's timeout.
+constexpr Duration kMaxReplyDelay = 5s;
+/// A read that has begun outlasts a hang of the disk until it has this age.
+constexpr Duration kMaxHungReadTime = 10s;
+constexpr Duration kDeferredReadLifetime = 15s;
 
 }  // namespace
 
@@ -30,7 +35,7 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, C
       [this](NodeId /*sender*/, auto request) { return write_fragment(std::move(request)); });
   messenger.serve<ScatterRequest>([this](NodeId /*sender*/, auto request) { return relay_stripe(std::move(request)); });
   messenger.serve<wire::ReadFragmentRequestT>(
-      [this](NodeId sender, auto request) { return read_fragment(sender, request); });
+      [this](NodeId sender, auto request) { return serve_read(sender, request); });
   messenger.receive<wire::ExpediteReadsT>(
       [this](NodeId sender, const wire::ExpediteReadsT& message) { reads_.expedite_reads(sender, message.stripe_id); });
 }
@@ -133,8 +138,45 @@ Result<> HolderService::check_presence(const wire::ReadFragmentRequestT& request
   return make_error(ErrorCode::kNotFound, "{} is missing", describe_fragment(request.id));
 }
 
-Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment(NodeId reader,
-                                                                                 wire::ReadFragmentRequestT request) {
+Future<HolderService::ReadReply> HolderService::serve_read(NodeId reader, wire::ReadFragmentRequestT request) {
+  const ReadKey key(reader, get_key(request.id), request.first_block, request.block_count, request.is_background);
+  Clock& clock = client_.get_clock();
+  std::shared_ptr<Read> read;
+  if (const auto deferred = deferred_reads_.lower_bound(std::pair(key, 0));
+      deferred != deferred_reads_.end() && deferred->first.first == key) {
+    read = std::move(deferred->second);
+    deferred_reads_.erase(deferred);
+  } else {
+    read = std::make_shared<Read>();
+    read->start_time = clock.now();
+    read_fragment(reader, request).then([read](Result<ReadReply> result) {
+      read->result = std::move(result);
+      read->ended.notify_all();
+    });
+  }
+  if (!read->result) {
+    co_await with_timeout(clock, read->ended.wait(), kMaxReplyDelay).as_result();
+  }
+  if (read->result) {
+    co_return std::move(*read->result);
+  }
+  if (storage_.get_disk().are_reads_hung() && clock.now() - read->start_time >= kMaxHungReadTime) {
+    co_await check_read_admission();
+  }
+  count_probe<"store.deferred_read">();
+  defer_read(key, std::move(read)).detach();
+  co_return make_error(ErrorCode::kBusy, "node {} has a long queue of reads", client_.get_self());
+}
+
+Future<> HolderService::defer_read(ReadKey key, std::shared_ptr<Read> read) {
+  const uint64_t deferral_id = ++deferral_count_;
+  deferred_reads_.emplace(std::pair(key, deferral_id), std::move(read));
+  co_await sleep_for(client_.get_clock(), kDeferredReadLifetime);
+  deferred_reads_.erase(std::pair(key, deferral_id));
+  co_return Ok{};
+}
+
+Future<HolderService::ReadReply> HolderService::read_fragment(NodeId reader, wire::ReadFragmentRequestT request) {
   co_await validate_fragment_id(request.id);
   co_await check_presence(request);  // Before the queue, so that the reader soon turns to another holder.
   if (storage_.get_disk().are_reads_hung()) {
@@ -158,7 +200,7 @@ Future<wire::WithPayload<wire::ReadFragmentReplyT>> HolderService::read_fragment
     co_await check_presence(request);
     co_return blocks.error();
   }
-  wire::WithPayload<wire::ReadFragmentReplyT> reply{.payload = std::move(blocks->bytes)};
+  ReadReply reply{.payload = std::move(blocks->bytes)};
   reply.message.checksums = std::move(blocks->checksums);
   co_return std::move(reply);
 }

@@ -2,6 +2,11 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+
 #include "env/compute_pool.h"
 #include "store/fragment_storage.h"
 #include "store/layout.h"
@@ -30,6 +35,15 @@ class HolderService : public AsyncScope {
   Result<> check_read_admission() const;
 
  private:
+  using ReadReply = wire::WithPayload<wire::ReadFragmentReplyT>;
+  /// The reader, the fragment, the first block, the block count, and whether the read is in the background.
+  using ReadKey = std::tuple<NodeId, FragmentKey, uint32_t, uint32_t, bool>;
+  struct Read {
+    TimePoint start_time;
+    std::optional<Result<ReadReply>> result;
+    Condition ended;
+  };
+
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
   /// The bytes of the fragments that have arrived, each decayed exponentially by its age.
   double get_recent_bytes() const;
@@ -38,7 +52,12 @@ class HolderService : public AsyncScope {
   Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
   Future<wire::ScatterReportT> encode_and_scatter(ScatterRequest request);
   Result<> check_presence(const wire::ReadFragmentRequestT& request) const;
-  Future<wire::WithPayload<wire::ReadFragmentReplyT>> read_fragment(NodeId reader, wire::ReadFragmentRequestT request);
+  /// Fails with kBusy if the read is slow but the disk does not hang. The read continues, and the repeated request
+  /// takes it over. So a long queue causes no timeouts, whose retries would keep the disk busy with abandoned reads.
+  Future<ReadReply> serve_read(NodeId reader, wire::ReadFragmentRequestT request);
+  /// Keeps `read` for a repeated request, and forgets it if none arrives.
+  Future<> defer_read(ReadKey key, std::shared_ptr<Read> read);
+  Future<ReadReply> read_fragment(NodeId reader, wire::ReadFragmentRequestT request);
 
   HolderClient& client_;
   ComputePool& compute_;
@@ -47,6 +66,9 @@ class HolderService : public AsyncScope {
   const WriteWindow& window_;
   Generation generation_;
   ReadScheduler reads_;
+  /// The number in the key is the value of `deferral_count_`, which distinguishes equal requests.
+  std::map<std::pair<ReadKey, uint64_t>, std::shared_ptr<Read>> deferred_reads_;
+  uint64_t deferral_count_ = 0;
   absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
   uint64_t relayed_bytes_ = 0;
   double recent_bytes_ = 0;  ///< As of `last_write_time_`.

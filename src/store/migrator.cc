@@ -10,7 +10,7 @@ namespace floe::store {
 namespace {
 
 constexpr size_t kWorkerCount = 8;
-/// Only one worker runs while the stripes in progress take a disk this long, or all their reads could time out.
+/// Only one worker runs while the stripes in progress take a disk this long, since more would only lengthen its queue.
 constexpr double kMaxMigratingSeconds = 8;
 /// During a flush or a read only one worker runs, and it is idle this many times as long as it works.
 constexpr int kIdleFactor = 4;

@@ -142,6 +142,30 @@ TEST(MigrationTest, RebuildsTwoWipedNodesWhetherOrNotTheyReturn) {
   }
 }
 
+TEST(MigrationTest, RebuildOnDisksThatHaveSlowedDownRepeatsNoStep) {
+  for (const size_t node_count : {8, 16}) {
+    for (const uint64_t disk_rate : {100'000, 200'000}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} B/s", node_count, disk_rate));
+      SimulatedCluster cluster(node_count, {.network = {.bytes_per_second = 1'250'000'000}});
+      ASSERT_TRUE(cluster.probe_drain_rates());
+      const std::vector<WrittenStripe> stripes = fill_cluster(cluster, 1, 64 << 20);
+      cluster.destroy_node(0);
+      cluster.destroy_node(1);
+      for (size_t index = 2; index < node_count; ++index) {
+        cluster.get_disk(index).get_options().bytes_per_second = disk_rate;
+      }
+      const uint64_t initial_count = get_probe_counts()["store.deferred_read"];
+      const Result<> result = cluster.migrate_to_goal({make_node_range(2, node_count), make_node_range(0, 2)});
+      ASSERT_TRUE(result) << result.error().message;
+      EXPECT_GT(get_probe_counts()["store.deferred_read"], initial_count);
+      for (size_t index = 2; index < node_count; ++index) {
+        cluster.get_disk(index).get_options().bytes_per_second = 0;
+      }
+      expect_intact(cluster, 5, stripes);
+    }
+  }
+}
+
 TEST(MigrationTest, RebuildFindsStripesWhoseOtherHoldersWereAllEvacuated) {
   SimulatedCluster cluster(8);
   std::vector<WrittenStripe> stripes;

@@ -25,18 +25,28 @@ std::string MonitoredDisk::describe_failure() const {
 }
 
 bool MonitoredDisk::is_overdue(const PendingOperations& pending) const {
-  const Duration age = pending.start_ticks.empty() ? 0s : (tick_count_ - *pending.start_ticks.begin()) * kTickPeriod;
+  if (pending.start_ticks.empty()) {
+    return false;
+  }
+  const int64_t start_tick = std::max(pending.start_ticks.begin()->second, pending.queue_progress_tick);
+  const Duration age = (tick_count_ - start_tick) * kTickPeriod;
   return age > kMaxOperationTime || std::min(age, (tick_count_ - pending.progress_tick) * kTickPeriod) > kHangTimeout;
 }
 
 template <typename T>
 Future<T> MonitoredDisk::track_operation(PendingOperations& pending, Future<T> operation) {
-  const auto start_tick = pending.start_ticks.insert(tick_count_);
+  const uint64_t sequence_number = ++operation_count_;
+  pending.start_ticks.emplace(sequence_number, tick_count_);
   if (!std::exchange(is_counting_ticks_, true)) {
     count_ticks().detach();
   }
   Result<T> result = co_await operation.as_result();
-  pending.start_ticks.erase(start_tick);
+  pending.start_ticks.erase(sequence_number);
+  for (PendingOperations* others : {&writes_, &reads_}) {
+    if (!others->start_ticks.empty() && sequence_number < others->start_ticks.begin()->first && !is_overdue(*others)) {
+      others->queue_progress_tick = tick_count_;
+    }
+  }
   if (!is_overdue(pending)) {
     pending.progress_tick = tick_count_;
   }

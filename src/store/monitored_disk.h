@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "env/clock.h"
@@ -14,6 +14,7 @@ namespace floe::store {
 class MonitoredDisk final : public Disk, public AsyncScope {
  public:
   /// The disk hangs once it completes none of its pending reads, or writes, for this long, and until it catches up.
+  /// The time for which an operation is queued behind older ones that complete does not count.
   static constexpr Duration kHangTimeout = 8s;
 
   /// `on_hang` is called once a second while `is_hung`.
@@ -44,8 +45,11 @@ class MonitoredDisk final : public Disk, public AsyncScope {
  private:
   /// In values of `tick_count_`.
   struct PendingOperations {
-    std::multiset<int64_t> start_ticks;
+    /// By the sequence number of the operation.
+    std::map<uint64_t, int64_t> start_ticks;
     int64_t progress_tick = 0;
+    /// The last completion of an operation, of either kind, that was older than all of these.
+    int64_t queue_progress_tick = 0;
   };
 
   bool is_overdue(const PendingOperations& pending) const;
@@ -61,6 +65,7 @@ class MonitoredDisk final : public Disk, public AsyncScope {
   Function<void()> on_hang_;
   /// Unlike the clock, it does not advance while the process is paused.
   int64_t tick_count_ = 0;
+  uint64_t operation_count_ = 0;
   PendingOperations writes_;
   PendingOperations reads_;
   bool is_counting_ticks_ = false;

@@ -273,6 +273,17 @@ TEST(StoreTest, WritesAndReadsAvoidSilentAndStuckHolders) {
   }
 }
 
+TEST(StoreTest, ReadFailsIfEveryDiskHangs) {
+  SimulatedCluster cluster(3);
+  const wire::Location page = *cluster.run(cluster.get_store(0).write_stripe(make_random_bytes(kPageSize, 1)));
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_disk(index).get_options().read_latency = 1h;
+  }
+  const Result<Buffer> result = cluster.run(cluster.get_store(0).read_pages(page, 1), 30s);
+  ASSERT_TRUE(result.has_error(ErrorCode::kUnavailable));
+  EXPECT_THAT(result.error().message, HasSubstr("hangs"));
+}
+
 TEST(StoreTest, WriteWaitsUntilAThirdHolderReturns) {
   SimulatedCluster cluster(3);
   cluster.cut_power(2);

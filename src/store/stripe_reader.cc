@@ -10,7 +10,7 @@
 namespace floe::store {
 namespace {
 
-/// For a holder that answers pings while its disk does not answer. A silent holder is detected sooner.
+/// For a request or reply that is lost. A silent holder is detected sooner, and a slow one answers with kBusy.
 constexpr Duration kReadTimeout = 15s;
 /// Reads turn to the parity once such a holder has answered none of them for this long.
 constexpr Duration kOverdueReadTime = 2s;
