@@ -184,8 +184,10 @@ bool NetworkFabric::can_relay(NodeId relay, NodeId first_node, NodeId second_nod
   };
   SimulatedNetwork& dialer = nodes_.at(first_node);
   const NodeId leader = dialer.relay_hints_.default_relay;
+  const NodeId leader_relay =
+      dialer.get_relay(leader) != NodeId::kNone ? dialer.get_relay(leader) : dialer.relay_hints_.get_relay(leader);
   return relay != NodeId::kNone && (is_route_open({first_node, relay, second_node}) ||
-                                    is_route_open({first_node, dialer.get_relay(leader), leader, relay, second_node}));
+                                    is_route_open({first_node, leader_relay, leader, relay, second_node}));
 }
 
 void NetworkFabric::schedule_relay_dial(const Link& link) {

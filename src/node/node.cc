@@ -28,10 +28,14 @@
 namespace floe {
 namespace {
 
-RelayHints read_relay_hints(NodeId leader, const wire::HeartbeatT& heartbeat) {
+RelayHints read_relay_hints(NodeId self, NodeId leader, const wire::HeartbeatT& heartbeat) {
   RelayHints hints{.default_relay = leader};
   for (size_t index = 0; index < std::min(heartbeat.indirect_nodes.size(), heartbeat.relays.size()); ++index) {
     hints.relay_by_peer.emplace(heartbeat.indirect_nodes[index], heartbeat.relays[index]);
+  }
+  // A node cannot tell that a connection which the leader has dialed is relayed.
+  if (const NodeId relay = hints.get_relay(self); relay != NodeId::kNone && relay != leader) {
+    hints.relay_by_peer[leader] = relay;
   }
   return hints;
 }
@@ -362,7 +366,7 @@ class Node::Components : public AsyncScope {
     wire::NodeReportT report;
     if (replica_.record_leader_contact(leader, heartbeat.term)) {
       router_.get_requests().record_heartbeat(heartbeat.send_time);
-      environment_.network.set_relay_hints(read_relay_hints(leader, heartbeat));
+      environment_.network.set_relay_hints(read_relay_hints(router_.get_self(), leader, heartbeat));
       report.leader_relay = environment_.network.get_relay(leader);
       safety_.handle_heartbeat(heartbeat);
       if (battery_) {

@@ -295,7 +295,9 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
   std::vector<RelayRoute> list_hinted_routes(NodeId target, NodeId hint) {
     std::vector<RelayRoute> routes{{&get_peer(hint).shared, {}}};
     const NodeId leader = relay_hints_.default_relay;
-    std::vector<NodeId> path{get_relay(leader), leader, hint == leader ? NodeId::kNone : hint};
+    const NodeId leader_relay = get_relay(leader) != NodeId::kNone ? get_relay(leader) : relay_hints_.get_relay(leader);
+    std::vector<NodeId> path{leader_relay, leader, hint};
+    path.erase(std::unique(path.begin(), path.end()), path.end());
     std::erase_if(path, [this](NodeId node) { return node == NodeId::kNone || node == context_.self; });
     if (path.front() != hint && std::ranges::count(path, target) == 0) {
       routes.push_back({&get_peer(path.front()).shared, {path.begin() + 1, path.end()}});
