@@ -66,5 +66,24 @@ TEST_F(EarlyFlushTest, FreezeOnSlowDisksWaitsForHalfOfItsTime) {
   expect_completed(std::move(freeze));
 }
 
+TEST_F(EarlyFlushTest, FreezeWaitsForHalfOfItsTimeLongAfterSlowCommits) {
+  options.node.deadline = 5s;
+  options.world.disk.sync_latency = 600ms;
+  step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return write_pages_slowly(process, machine, first_page);
+  };
+  start_cluster();
+  run_job({kNode0});
+  run_for(15s);
+  for (const NodeId node : cluster->get_world().get_node_ids()) {
+    cluster->get_machine(node).disk.get_options().sync_latency = 8ms;
+  }
+  run_for(15s);
+  Future<wire::CutReplyT> freeze = start_cut(wire::CutKind::kFreeze);
+  run_for(2300ms);
+  EXPECT_EQ(get_probe_count("control.mid_step_cut"), 0);
+  expect_completed(std::move(freeze));
+}
+
 }  // namespace
 }  // namespace floe::sim

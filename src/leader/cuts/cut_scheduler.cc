@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kMaxRebuildWaitTime = 2s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
+constexpr Duration kCommitProbePeriod = 10s;
+/// A commit is slow if this many take the whole deadline.
+constexpr int kSlowCommitsPerDeadline = 20;
 
 /// Whether a node that every cut needs for its unsaved writes is lost.
 bool has_lost_writer(const LeaderContext& context) {
@@ -49,6 +52,23 @@ std::vector<NodeId> list_full_disks(const LeaderContext& context) {
   return nodes;
 }
 
+/// Repeats the measurement of a slow commit. Otherwise a past slowdown would shorten the next freeze's wait for a step.
+Future<> refresh_commit_time(const AsyncScope& /*scope*/, const LeaderContext& context, const StopController& stops) {
+  while (true) {
+    co_await sleep_for(context.clock, kCommitProbePeriod);
+    const ClusterRecord& record = context.get_record();
+    if (kSlowCommitsPerDeadline * context.broadcaster.get_commit_time() > context.options.deadline &&
+        stops.get_freeze_state() == FreezeState::kRunning && record.mode == wire::Mode::kRunning &&
+        !record.is_reassigning && list_unavailable_nodes(context).empty()) {
+      RecordWriter::Mutation begin_version = [](ClusterRecord& next_record) -> Result<> {
+        ++next_record.ensemble_written_bytes;
+        return Ok{};
+      };
+      co_await context.broadcaster.commit_and_publish(std::move(begin_version));
+    }
+  }
+}
+
 }  // namespace
 
 Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
@@ -80,6 +100,7 @@ CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, 
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
+  run_in_background("measuring the commit time", refresh_commit_time(*this, context_, stops_));
   while (true) {
     for (const std::string& group : list_groups(context_.get_record())) {
       find_or_add_checkpointer(group);
