@@ -1,4 +1,6 @@
 // Rollbacks of one group, and freezes that cannot save every group.
+#include <gtest/gtest-spi.h>
+
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -85,6 +87,45 @@ TEST_F(GroupTest, PublishedManifestDoesNotUndoARestore) {
   cluster->crash(kNode4);
   ASSERT_TRUE(wait_for_drop(kNode4));
   expect_only_a_rolled_back();
+}
+
+/// A laptop owns a page of each group, but has changed only "a" since their last cuts.
+class LaptopWithSavedGroupTest : public GroupTest {
+ protected:
+  void SetUp() override {
+    battery_nodes = {kNode4};
+    step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+      return sleep_through_step(machine, 1h);
+    };
+    options.node.page_return_period = 5s;  // No return begins during this function.
+    start_groups(kNode4, kNode4);
+    expect_completed(cluster_operator->save_cut({.groups = {"b"}}));
+    ASSERT_EQ(get_space(kNode4).get_owned_count(), 2);
+    ASSERT_FALSE(is_group_b_changed());
+  }
+  bool is_group_b_changed() {
+    return std::ranges::any_of(list_participants(cluster->get_record()),
+                               [this](NodeId node) { return has_changed_group(cluster->get_record(), "b", node); });
+  }
+};
+
+TEST_F(LaptopWithSavedGroupTest, ReturnOfIdlePagesDoesNotChangeIt) {
+  ASSERT_TRUE(wait_for_probe("control.idle_pages_returned"));
+  EXPECT_FALSE(is_group_b_changed());
+  ASSERT_TRUE(wait_until([&] { return !has_changed_since_base_cut(cluster->get_record(), kNode4); }));
+  cluster->crash(kNode4);
+  ASSERT_TRUE(wait_for_drop(kNode4));
+  EXPECT_EQ(load_word("a"), kUnsavedValue);
+  EXPECT_EQ(load_word("b"), kUnsavedValue);
+}
+
+// H610. The task keeps the laptop from detaching.
+TEST_F(LaptopWithSavedGroupTest, SuspendDoesNotChangeIt) {
+  run_job({kNode4});
+  run_for(1s);
+  cluster->get_machine(kNode4).power.announce_suspend(true).detach();
+  ASSERT_TRUE(wait_for_probe("control.idle_pages_returned"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_group_b_changed()), "is_group_b_changed");
 }
 
 /// The parameter is the time from the commit that opens the rollback to the fault.

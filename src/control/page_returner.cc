@@ -82,6 +82,13 @@ bool PageReturner::should_return_pages() const {
 Future<> PageReturner::return_idle_pages(std::vector<PageRun> runs) {
   if (!runs.empty()) {
     co_await replica_.refresh();  // Publications do not follow each change mark.
+    // The receiver counts as having changed the group of each page, so its loss would roll that group back.
+    std::erase_if(runs, [this](const PageRun& run) {
+      const std::string& group = participant_.get_groups().get_page_group(run.first);
+      return !is_suspend_imminent_ && !has_changed_group(replica_.get_record(), group, messenger_.get_self());
+    });
+  }
+  if (!runs.empty()) {
     const NodeId receiver = co_await choose_receiver();
     for (auto run = runs.begin(); run != runs.end();) {
       wire::TakePagesRequestT request;
