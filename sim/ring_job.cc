@@ -139,6 +139,10 @@ Future<int> RingJob::run_program(SimulatedProcess& process, RingJob& job, Simula
   }
   const int exit_code = co_await run_task(process, step, task_options);
   co_await sleep_for(machine.clock, job.options_.exit_delay);
+  // A real process's `write` waits for its node's lease, in the FileObserver.
+  while (process.has_open_file() && !machine.mapping.has_lease()) {
+    co_await sleep_for(machine.clock, 10ms);
+  }
   process.close_file();
   co_return exit_code;
 }
