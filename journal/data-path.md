@@ -158,7 +158,7 @@ memory at only 7 GB/s, so **each pass over bytes that have left its cache costs 
 | The bulk lane checksums each page as it decrypts it. The CRC is linear, so a holder or reader applies the block's seed afterwards. | 0.12 for a freeze and for a read, and one hand-off for each fragment |
 | Two attempts to compress a stripe that follows incompressible ones, in place of 11 | 0.13 |
 | A load decodes and concatenates straight into the cut cache, whose arena has a lease for as long as that buffer exists | 0.25 |
-| Fragments of 1 MiB | 0.1 to 0.2, in five pairs of runs, of which one showed a loss. On 150 MB/s disks `10gbe-ssd-even` went from 1.02 to 1.05 times its roofline, so they need disks of 260 to 520 MB/s. **Removed again** (2deb4bf8 has them): a rebuild then [stalled once](leads.md#not-diagnosed) on disks that had slowed. The figures of this round include their gain. |
+| Fragments of 1 MiB | 0.1 to 0.2, in five pairs of runs, of which one showed a loss. On 150 MB/s disks `10gbe-ssd-even` went from 1.02 to 1.05 times its roofline, so they need disks of 260 to 520 MB/s. **Removed again** (2deb4bf8 has them): a rebuild then [stalled once](bugs/H611-rebuild-on-slowed-disks.md) on disks that had slowed. The figures of this round include their gain. |
 
 `freeze_cpu.py`, 4 GiB on 12 nodes, three alternated runs each. All 12 nodes share the 8 cores.
 

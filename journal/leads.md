@@ -2,13 +2,10 @@
 
 ## Failing seeds
 
-None has a fix or a scripted test. A seed replays only on the code that it names.
+This one has no scripted test. A seed replays only on the code that it names.
 
 | Seed and code | What happens | What is known |
 |---|---|---|
-| 3101852, at "Move the participant's services for jobs to their own source" | A task's file has five records twice. | Its node was paused during a checkpoint, and woke after the automatic rollback. Probably its exiting process then wrote its buffer, which the simulator permits without a lease. A real process cannot: its `write` waits for the lease in the `FileObserver` (`test_disconnected_task_of_a_dropped_node_changes_no_file[buffer]`). The simulator lacks that wait. A store to a mapped file is [W590](bugs/W590-disconnected-task-changes-mapped-file.md). |
-| 3001982, before the rebase of "Draw every event and MPI jobs with groups" | No freeze completes in 240 s. | One node had one link, its peer and two leaving laptops rebooted, and another node died. Each attempt of the drop timed out after 60 s in `rebuild_directory`. |
-| 3100672, as the first | A group whose jobs can recompute is rolled back, although the lost node had none of its pages or jobs. | The sole controller had crashed, and a formation may then mark every node. The oracle or the product is wrong. |
 | 755 with `--ranks 3`, before "Wait half of a freeze's time" | An alarm of 1 s, just after a restore, ended its wait 25 ms too early. | It was not repeated after the second fix of [L432](bugs/L432-early-cut-on-upper-bound.md). |
 
 ## Not diagnosed
@@ -18,7 +15,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Area | What was seen |
 |---|---|
 | etcd | `ServesOnlyWithMajority` hung once, since a stopped member's directory was "not empty" at its removal. By reading, the periodic trim had recreated the reserve file, so `stop` now waits for it. No test forces that order. |
-| Rebuild | On a loaded machine `test_status_follows_the_rebuild_of_dropped_nodes` failed in 1 of 8 runs: on disks that had slowed to 200 kB/s every read exceeded its 15 s, and the rebuild made no progress. Fragments then had 1 MiB, and now have half that again. That this ends the stall is not shown. |
 | Speed | Two of three benchmark series exceeded their 40 s during Jacobi in place with no binding, and none of three did before the nodes' polling changed. Six further runs of that case took 9 s each. |
 | Exchange | A receive into a read-only region raises SIGSEGV, as a store does, although floe.h promises `FLOE_INVALID_ARGUMENT` for calls. |
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. It was [probably no hang](halos-in-place.md#the-floor-and-the-second-round): 443 smaller runs had none. |
@@ -26,6 +22,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |
 | Task files | Mixed non-advancing writes and reads of a Fortran stream gave different files with step boundaries. 2,793 sequences did not reproduce it. After an upgrade, a paused job's intact append-only file got the warning that records may repeat. |
+| Simulator | A simulated task's flush at a cut does not wait for its node's lease, as a real one does. No seed has shown that. |
 | Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). It also lacks the rule that a copy denies no seal ([L60](bugs/L60-power-on-serves-earlier-cut.md)). |
 
 ## Untested

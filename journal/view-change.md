@@ -52,7 +52,7 @@ about as much as the hand-over images and the second procedure saved.
 | Seeds | Failures |
 |---|---|
 | 1 to 2,048 | 1645 ([L432](bugs/L432-early-cut-on-upper-bound.md)) |
-| 4,000 new ones, on two builds | 3001982, 3100672 and 3101852, which are [open](leads.md#failing-seeds) |
+| 4,000 new ones, on two builds | 3001982 ([L554](bugs/L554-two-nodes-with-one-link.md)), 3100672 ([H610](bugs/H610-returned-pages-change-group.md)) and 3101852, where a simulated process wrote its buffer at its exit with no lease. That seed passes once it waits for the lease, as a real one does. |
 | The next 500 | 3102288 and 3102376: the simulator waited 2 minutes for an alarm of 4, which drops a group's writer only after half of its time. It now waits for the deadline too. |
 | 582 with only the alarm events or groups | 18 ([W551](bugs/W551-mpi-move-after-failed-save.md)), 102 ([L552](bugs/L552-home-of-laptop-job.md)) and 289 ([L554](bugs/L554-two-nodes-with-one-link.md)) |
 

@@ -7,9 +7,10 @@ State: fixed
 - **Fix.** Beside the relay of its hint, a link tries its own path to the leader followed by the leader's path to the peer: up to three relays.
 - **Test.** `test_writers_reach_only_the_former_and_the_present_leader` on 20 machines.
 
-Two more faults of a node with one link:
+Three more faults of a node with one link:
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | Seed 1794: after most controllers had rebooted, no leader formed in 240 s. | That node coordinated the formation, and made itself a controller. etcd's traffic is not relayed, so its member timed out in every attempt. | Such a timeout beside a relayed link counts as a local fault, so the node leads without being a controller (`sim/relayed_coordinator_test.cc`). |
 | `test_writer_reaches_only_one_other_node` failed once under load: the node reached 12 peers through its relay, but not the leader. | By its log and the code: it has no hint for the leader, and takes the relayed connections that it has accepted for direct ones, so it tried those at random. | It prefers a relay that works for another peer. No test forces that choice. |
+| Seed 3001982: its peer rebooted and another node died, and each attempt of the drop timed out after 60 s. | The next leader had dialed that node, which took the connection for direct. So its path through the leader lacked the first relay, and it reached no home that had not dialed it. A real node could still find its peer at random. | It takes the leader's relay to itself from the heartbeat, as its own to the leader (`sim/relayed_coordinator_test.cc`). No test forces that on real processes. |
