@@ -77,8 +77,49 @@ all with cold caches: no function of those has 5% of the profile. [Sleeping and 
 The model took 5 to 8 tasks on 4 cores as equally slow. With equal total work on 8 cores and steps of 1 to 100 ms, one run each, 10 tasks ran at 0.74 to 1.05 times the
 speed of 16, where it predicted 0.63, and 12 tasks at 0.86 to 0.92, against 0.75. The factor is now a third of the way from the tasks per core to the next integer.
 
-A window that overlaps a flush or a reload still enters the estimates, since the home knows of neither. One such window put 25 GB on machines of 12 GiB after a restore. So
-without valid page limits, a spread gives a host at most one task beyond its share. With them it does not, since that would undo a balanced placement at each detach.
+## Moving few tasks
+
+With 2 TB, [867 of 950 tasks moved](where-the-time-goes.md#what-the-restore-found) to replace 6, since each host had one contiguous block.
+
+Wrong guess: the barrier tree and the reductions rely on contiguous blocks. The record has a node for each task, an assignment has any number of
+ranges, the barrier tree is over hosts, and the reduction tree is over task indexes. So no stored format changed. Only the planner assumed it, and the list of hosts
+that check a move's program files.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A host leaves | Only its tasks move, the heaviest first, each to the best host. The destinations are then permuted into consecutive runs, if the limits allow. | Recomputing all shares, by reasoning: it would undo a balanced placement. |
+| A host joins | It takes tasks from the busiest hosts, first those that are alone in their run. A host that returns thus tends to get its tasks back. | Taking none while each task has a core, by reasoning: a join also adds memory and flush rate. |
+| Balancing | Single moves compete with the shift of all boundaries, which needs up to 15% more gain, in proportion to the tasks that it moves. Contiguous blocks are given up only if that halves the moves and at most doubles the boundaries. | The same without the bound on boundaries. With a quarter of the tasks heavy, `LoadBalancerTest` then moved again after it had settled. |
+| MPI jobs | They keep contiguous blocks. | Only consecutive ranks share memory, and each run of them unpacks its own copy of the shared restart files. Not tried. |
+
+`bench/recovery.py --nodes 12 --tasks 23 --lost-node 1`, with 2.4 GB, on 8 cores of a busy machine, old and new alternately. Seconds from the node timeout until full speed, and
+in parentheses the part after the restore:
+
+| Links; disks, MB/s | Contiguous blocks | Only the lost tasks move | Also no preload of the lost node's pages, rejected |
+|---|---|---|---|
+| 50; 30 | 6.24, 7.16, 8.84 (5.0 to 7.4) | 3.53, 3.55, 3.39 (1.9 to 2.0) | 5.94, 4.69, against 3.34, 3.68 |
+| 1,250; 150 | 2.74, 4.61, 4.64 (2.1 to 2.2) | 2.21, 4.23, 2.64 (1.6 to 1.8) | 1.97, 1.93, against 2.25, 1.88 |
+
+In the first row, a moved task's 105 MB take 2.1 s on its link, since adopters send their pages uncompressed. The last column let the new host load them
+from the disks instead. That was slower, probably since those reads start later, behind the survivors' preloads.
+
+A detach in `balance.py --nodes 6 --task-size 64` moves two tasks either way, and stalled for 1.21 to 1.40 times the link's time before, and 1.27 to 1.73 after, in three runs each.
+The speed of a job whose placement has many boundaries is not measured. Nothing restores contiguous blocks, unless that shortens the predicted step.
+
+**Disturbed windows.** One window during a checkpoint had put 25 GB on machines of 12 GiB. Each survey now says how long ago its node flushed for a cut,
+preloaded, or fetched a moved task's pages, and the home discards a window that any of these overlaps. A job whose cuts leave no two steps between them is thus never balanced.
+A rebuild and a scrub still count as ordinary load. Without valid page limits, a placement also gives a host at most one task beyond its share.
+
+**What remains of a recovery,** from the samples of [the destroyed machine among 16](where-the-time-goes.md#on-16-machines-at-e5009f1a), in seconds after the node timeout:
+
+| Seconds | A host whose tasks stayed | A host of moved tasks |
+|---|---|---|
+| 2 to 9 | Fills 5.7 GB of frames, with 2.3 cores | The same, for its former tasks |
+| 9 to 19 | Its tasks still wait in page faults, while the node uses one core. This is probably the event loop, which maps the pages. | Exchanges pages with its neighbours |
+| 19 to 40 | Idle | Receives them from the old hosts' memory, at 100 to 190 MB/s |
+
+The last row shrinks to the pages of the lost tasks. The first two are now the limit, and were not changed. The disks' second pass began at 19 s, when the
+rebuild ended, so it is probably the sweep. One of the last hosts had almost no such reads, and was as slow.
 
 ## Details moved from docs/placement.md
 

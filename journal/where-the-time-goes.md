@@ -65,7 +65,7 @@ better than a developed one: with no compression and no discard, the alarm's lim
 2. **In the second, the first step took 480 s.** Four hosts had fetched about 240,000 pages each as read copies, and then took their ownership
    one page at a time, 400 a second. 8a0ecd38 moves those in bulk. In the third power-on that step took 186 s, and the next 32 s.
 3. Each host has a contiguous block of tasks, and the free cores were on the last hosts. So nearly every task moved, and each node's preload was wasted.
-   **This is the next thing to change:** only the tasks of lost hosts should move. The barrier tree and the order of reductions rely on contiguous blocks.
+   Now [only the tasks of lost hosts move](load-balancing.md#moving-few-tasks).
 
 `floe mpirun` could not start the model's MPI twin on more than 128 hosts. That is fixed, but the ratio to MPI on separate machines is still not measured.
 
