@@ -25,24 +25,14 @@ struct Hdf5Library {
   int (*get_intent)(Hdf5Id file, unsigned* flags) = nullptr;
   int (*flush_file)(Hdf5Id file, int scope) = nullptr;
 
+  bool find_functions(void* handle) {
+    return ::dlsym(handle, "H5Fstart_swmr_write") != nullptr &&  // New in release 1.10.
+           find_function(handle, "H5Fget_obj_count", count_objects) &&
+           find_function(handle, "H5Fget_obj_ids", list_objects) && find_function(handle, "H5Fget_name", get_name) &&
+           find_function(handle, "H5Fget_intent", get_intent) && find_function(handle, "H5Fflush", flush_file);
+  }
   bool operator==(const Hdf5Library&) const = default;
 };
-
-std::vector<Hdf5Library> find_hdf5_libraries() {
-  std::vector<Hdf5Library> libraries;
-  visit_loaded_libraries([&](void* handle) {
-    Hdf5Library library;
-    if (::dlsym(handle, "H5Fstart_swmr_write") != nullptr &&  // New in release 1.10.
-        find_function(handle, "H5Fget_obj_count", library.count_objects) &&
-        find_function(handle, "H5Fget_obj_ids", library.list_objects) &&
-        find_function(handle, "H5Fget_name", library.get_name) &&
-        find_function(handle, "H5Fget_intent", library.get_intent) &&
-        find_function(handle, "H5Fflush", library.flush_file) && std::ranges::count(libraries, library) == 0) {
-      libraries.push_back(library);
-    }
-  });
-  return libraries;
-}
 
 /// Returns one identifier for each name. All ranks thus flush the files that they share once, and in the same order.
 std::map<std::string, Hdf5Id> list_writable_hdf5_files(const Hdf5Library& library) {
@@ -70,7 +60,7 @@ std::map<std::string, Hdf5Id> list_writable_hdf5_files(const Hdf5Library& librar
 bool flush_hdf5_files(std::set<std::string>& flushed_paths) {
   constexpr int kLocalScope = 0;
   bool are_all_flushed = true;
-  for (const Hdf5Library& library : find_hdf5_libraries()) {
+  for (const Hdf5Library& library : find_library_copies<Hdf5Library>()) {
     for (const auto& [name, file] : list_writable_hdf5_files(library)) {
       if (std::error_code error; library.flush_file(file, kLocalScope) >= 0) {
         flushed_paths.insert(std::filesystem::canonical(name, error));

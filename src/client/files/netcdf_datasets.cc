@@ -33,27 +33,17 @@ struct NetcdfLibrary {
   int (*leave_define_mode)(int dataset) = nullptr;
   int (*enter_define_mode)(int dataset) = nullptr;
 
+  bool find_functions(void* handle) {
+    find_function(handle, "count_NCList", count_datasets);
+    return find_function(handle, "nc_close", close_dataset) &&
+           find_function(handle, "nc_inq_format_extended", get_format) &&
+           find_function(handle, "nc_inq_path", get_path) && find_function(handle, "nc_set_fill", set_fill_mode) &&
+           find_function(handle, "nc_sync", sync_dataset) && find_function(handle, "nc_enddef", leave_define_mode) &&
+           find_function(handle, "nc_redef", enter_define_mode);
+  }
   int get_dataset_count() const { return count_datasets == nullptr ? 1 : count_datasets(); }
   bool operator==(const NetcdfLibrary&) const = default;
 };
-
-std::vector<NetcdfLibrary> find_libraries() {
-  std::vector<NetcdfLibrary> libraries;
-  visit_loaded_libraries([&](void* handle) {
-    NetcdfLibrary library;
-    find_function(handle, "count_NCList", library.count_datasets);
-    if (find_function(handle, "nc_close", library.close_dataset) &&
-        find_function(handle, "nc_inq_format_extended", library.get_format) &&
-        find_function(handle, "nc_inq_path", library.get_path) &&
-        find_function(handle, "nc_set_fill", library.set_fill_mode) &&
-        find_function(handle, "nc_sync", library.sync_dataset) &&
-        find_function(handle, "nc_enddef", library.leave_define_mode) &&
-        find_function(handle, "nc_redef", library.enter_define_mode) && std::ranges::count(libraries, library) == 0) {
-      libraries.push_back(library);
-    }
-  });
-  return libraries;
-}
 
 // An identifier has the index of its dataset in its upper 16 bits.
 void close_library_datasets(const NetcdfLibrary& library) {
@@ -69,7 +59,7 @@ const std::vector<NetcdfLibrary>& get_libraries() {
   thread_local uint64_t load_count = 0;
   thread_local std::vector<NetcdfLibrary> libraries;
   if (const uint64_t count = count_library_loads(); std::exchange(load_count, count) != count) {
-    libraries = find_libraries();
+    libraries = find_library_copies<NetcdfLibrary>();
   }
   return libraries;
 }
@@ -169,6 +159,6 @@ bool flush_datasets(std::set<std::string>& flushed_paths) {
   return are_all_flushed;
 }
 
-void close_datasets() { std::ranges::for_each(find_libraries(), close_library_datasets); }
+void close_datasets() { std::ranges::for_each(find_library_copies<NetcdfLibrary>(), close_library_datasets); }
 
 }  // namespace floe

@@ -2,10 +2,12 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 namespace floe {
 
@@ -15,6 +17,18 @@ uint64_t count_library_loads();
 /// Calls `visit` with a handle for `dlsym` of each shared library. It is valid only during the call.
 /// A Python wheel may bundle its own copy of a library under another name, so a search by name would miss it.
 void visit_loaded_libraries(const std::function<void(void*)>& visit);
+
+/// Returns each distinct set of entry points for which `Library::find_functions(handle)` returns true.
+template <typename Library>
+std::vector<Library> find_library_copies() {
+  std::vector<Library> libraries;
+  visit_loaded_libraries([&](void* handle) {
+    if (Library library; library.find_functions(handle) && std::ranges::count(libraries, library) == 0) {
+      libraries.push_back(library);
+    }
+  });
+  return libraries;
+}
 
 /// Keeps a library loaded.
 using LibraryHandle = std::unique_ptr<void, int (*)(void*)>;

@@ -67,7 +67,10 @@ struct LastOwner {
   std::atomic<uint64_t> token;
 };
 
-LastOwner& get_last_owner(pthread_mutex_t* mutex) { return *reinterpret_cast<LastOwner*>(&mutex->__data.__list); }
+LastOwner& get_last_owner(pthread_mutex_t* mutex) {
+  static_assert(sizeof(LastOwner) == sizeof(mutex->__data.__list));
+  return *std::launder(reinterpret_cast<LastOwner*>(mutex->__size + offsetof(pthread_mutex_t, __data.__list)));
+}
 
 bool is_held_by_caller(pthread_mutex_t* mutex) {
   const pid_t thread_id = ::gettid();
