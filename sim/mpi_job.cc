@@ -83,14 +83,13 @@ std::string MpiJob::check_output() {
     request.cursor = reply->next_cursor;
     has_more_output = reply->has_more_output;
   }
-  // A notice allows any next step.
-  std::optional<uint64_t> next_step_index = 0;
+  uint64_t next_step_index = 0;
   for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n', absl::SkipEmpty()))) {
-    uint64_t step_index = 0;
-    const bool is_step = absl::SimpleAtoi(line, &step_index);
-    FLOE_CHECK(!is_step || step_index == next_step_index.value_or(step_index),
-               "the output of the MPI job has step {}, expected {}", step_index, *next_step_index);
-    next_step_index = is_step ? std::optional(step_index + 1) : std::nullopt;
+    if (uint64_t step_index = 0; absl::SimpleAtoi(line, &step_index)) {
+      FLOE_CHECK(step_index == next_step_index, "the output of the MPI job has step {}, expected {}", step_index,
+                 next_step_index);
+      ++next_step_index;
+    }
   }
   return "";
 }

@@ -85,6 +85,7 @@ class RingJob:
         assert result == compute_ring_result(self.rank_count, step_count, "drift" not in self.mode)
         assert (self.directory / "history").read_text().split() == list(map(str, range(step_count)))
         assert output["untruncated_files"] == []
+        assert re.findall(r"^step (\d+)$", output["stdout"], re.MULTILINE) == list(map(str, range(0, step_count, 100)))
         return output
 
 

@@ -380,6 +380,8 @@ class Job : public AsyncScope {
   void handle_save_event(const wire::TaskEventT& event);
   /// Called at the end of each step.
   void end_save_attempt();
+  /// Removes the output since the last save of ranks that have ended.
+  void truncate_output();
   /// Whether the ranks must wait for `measure_saved_files`, which gives later cuts the sizes of the append-only files.
   bool must_measure_saved_files() const;
   Future<> measure_saved_files();

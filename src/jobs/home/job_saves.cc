@@ -1,8 +1,8 @@
 // How the home of an MPI job follows its saves.
 //
 // Each step ends with an attempt to save the ranks, which then wait for the next step, and the job always stops there.
-// A completed save fixes the job's FileVersion and the sizes of its append-only files. So a cut at any instant holds
-// the last completed save with the files of that save, and no process has to end for it.
+// A completed save fixes the job's FileVersion, the end of its output and the sizes of its append-only files. So a cut
+// at any instant holds the last completed save with the files and the output of that save, and no process has to end.
 //
 // For a checkpoint the ranks instead *continue* once they have written their files. Their hosts then log their writes
 // under the next version, and withhold their output until the next step. So the stopped job is still that of the save,
@@ -22,6 +22,21 @@ using wire::SaveOutcome;
 constexpr int kSaveVersionBitCount = 8;
 /// A move or a pause whose save has not completed asks again after this time.
 constexpr Duration kSaveRetryDelay = 1s;
+/// The node's log gets this much of the output that a failed save removes, since it may have the cause.
+constexpr uint64_t kMaxLoggedOutputSize = 4096;
+
+/// Returns the position of the output at the last save, or nothing if that save is from an earlier release.
+std::optional<wire::StoredOutputT> find_saved_output(const wire::JobRecordT& record) {
+  if (record.saved_output) {
+    return *record.saved_output;
+  }
+  return record.saves->has_saved ? std::nullopt : std::optional(wire::StoredOutputT());
+}
+
+std::string describe_return(const wire::SaveRecordT& saves) {
+  return saves.has_saved ? fmt::format("the job returns to its save of step {}", saves.saved_step_index)
+                         : "the job returns to its start";
+}
 
 }  // namespace
 
@@ -91,6 +106,28 @@ void Job::handle_save_event(const wire::TaskEventT& event) {
   }
 }
 
+void Job::truncate_output() {
+  const std::optional<wire::StoredOutputT> position = find_saved_output(record_);
+  if (!position) {
+    return;
+  }
+  output_.flush_all_tasks();
+  const uint64_t offset = position->dropped_byte_count;
+  const uint64_t end_offset = output_.get_end_offset();
+  const uint64_t tail_offset = end_offset - std::min(end_offset, kMaxLoggedOutputSize);
+  const wire::StoredOutputT tail =
+      output_.copy_range(std::max({offset, tail_offset, output_.get_start_offset()}), end_offset);
+  std::string text;
+  for (const auto& chunk : tail.chunks) {
+    text += chunk->text;
+  }
+  spdlog::warn("job {}: its output since its last save is removed, and ended with:\n{}", record_.request->name, text);
+  output_.truncate_to(*position);
+  // Readers return to `offset`. The first field only has to differ from that of every other entry.
+  record_.output_restores.emplace_back(~get_file_version(), offset);
+  standby_.handle_output_truncation(offset);
+}
+
 void Job::end_save_attempt() {
   wire::SaveRecordT& saves = *record_.saves;
   saves.stop_outcome = std::exchange(saves.reported_outcome, SaveOutcome::kNone);
@@ -99,6 +136,7 @@ void Job::end_save_attempt() {
     saves.has_saved = true;
     saves.saved_step_index = saves.rank_step_index;
     saves.failure.clear();
+    record_.saved_output = std::make_unique<wire::StoredOutputT>(output_.mark_position());
     if (saves.continued_version == 0) {
       saves.last_file_version = get_file_version() + 2;
     }
@@ -113,14 +151,15 @@ void Job::end_save_attempt() {
   if (saves.stop_outcome == SaveOutcome::kFailed) {
     count_probe<"jobs.save_failed">();
     spdlog::warn("{}", describe_failed_save());
-    output_.append_notice(
-        fmt::format("the save does not count, since {}; {}", saves.failure,
-                    !have_ranks_ended ? "the job runs on"
-                    : saves.has_saved ? fmt::format("the job returns to its save of step {}", saves.saved_step_index)
-                                      : "the job returns to its start"));
+    if (have_ranks_ended) {
+      truncate_output();
+    }
+    output_.append_notice(fmt::format("the save does not count, since {}; {}", saves.failure,
+                                      have_ranks_ended ? describe_return(saves) : "the job runs on"));
     runtime_.is_pause_requested &= have_ranks_ended;
   }
   if (have_ranks_ended) {
+    record_.saved_output = std::make_unique<wire::StoredOutputT>(output_.mark_position());
     saves.rank_step_index = saves.saved_step_index;
     saves.last_file_version = get_file_version() + 2;
     plan_truncations(record_, true);
@@ -152,6 +191,13 @@ void Job::capture_saves(wire::JobRecordT& record) const {
     saves.is_behind = get_stop_outcome() != SaveOutcome::kUnchanged;
     saves.rank_step_index = saves.saved_step_index;
   }
+  if (can_save_as_unstarted()) {
+    record.saved_output.reset();
+  } else if (const auto position = saves.is_behind ? find_saved_output(record) : std::nullopt) {
+    OutputLog output(*record.output);
+    output.truncate_to(*position);
+    *record.output = output.to_stored();
+  }
   record.repeats_step = saves.is_behind;
   saves.last_file_version = get_file_version();
   saves.reported_outcome = saves.stop_outcome = SaveOutcome::kNone;
@@ -163,10 +209,14 @@ void Job::load_saves() {
     return;
   }
   record_.repeats_step = false;
-  output_.flush_all_tasks();
-  output_.append_notice(fmt::format(
-      "the job returns to {}, and may repeat its lines",
-      record_.saves->has_saved ? fmt::format("its save of step {}", record_.saves->saved_step_index) : "its start"));
+  // An earlier release kept the output that followed the save.
+  const bool is_truncated =
+      output_.get_end_offset() == find_saved_output(record_).value_or(wire::StoredOutputT()).dropped_byte_count;
+  if (!is_truncated) {
+    output_.flush_all_tasks();
+  }
+  output_.append_notice(describe_return(*record_.saves) + (is_truncated ? "" : ", and may repeat its lines"));
+  record_.saved_output = std::make_unique<wire::StoredOutputT>(output_.mark_position());
   for (size_t index = 0; index < record_.append_files.size(); ++index) {
     // The size is that of the save, after which the other job has appended records that the cut holds.
     if (cluster_.count_append_file_jobs(record_.append_files[index]->path_hash) > 1) {

@@ -26,6 +26,12 @@ NodeId StandbyLink::get_recordable_host() {
   return state_ == State::kCurrent && hooks_.can_take_over(host_) ? host_ : NodeId::kNone;
 }
 
+void StandbyLink::handle_output_truncation(uint64_t offset) {
+  output_limit_ = std::min(output_limit_, offset);
+  is_output_truncated_ = true;
+  request_copy();
+}
+
 void StandbyLink::run_effect(Callback effect) {
   if (is_active()) {
     effects_.push_back({request_copy(), std::move(effect)});
@@ -99,7 +105,8 @@ Future<> StandbyLink::send_copies() {
       co_await changed_.wait();
       continue;
     }
-    const uint64_t start_offset = state_ == State::kCurrent ? output_limit_ : 0;
+    const uint64_t start_offset =
+        !std::exchange(is_output_truncated_, false) && state_ == State::kCurrent ? output_limit_ : 0;
     const uint64_t end_offset = hooks_.get_output_end();
     wire::StoreJobCopyRequestT request = hooks_.copy_job(start_offset);
     request.sequence = ++sent_sequence_;
@@ -112,7 +119,7 @@ Future<> StandbyLink::send_copies() {
     }
     run_effects(stored_sequence_);
     changed_.notify_all();
-    if (std::exchange(output_limit_, end_offset) != end_offset) {
+    if (!is_output_truncated_ && std::exchange(output_limit_, end_offset) != end_offset) {
       hooks_.on_change();
     }
   }

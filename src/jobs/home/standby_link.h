@@ -41,6 +41,9 @@ class StandbyLink : public AsyncScope {
   /// Readers get only the output before this offset.
   uint64_t get_output_limit() const { return is_active() ? output_limit_ : UINT64_MAX; }
 
+  /// Call it when the job has removed its output from `offset` on.
+  void handle_output_truncation(uint64_t offset);
+
   /// Runs `effect` once the invariant permits it, after all earlier ones.
   void run_effect(Callback effect);
   /// Completes at the same time.
@@ -73,6 +76,8 @@ class StandbyLink : public AsyncScope {
   uint64_t sent_sequence_ = 0;
   uint64_t stored_sequence_ = 0;
   uint64_t output_limit_ = 0;
+  /// The output has been truncated since the last copy was made, so the next one has all of it.
+  bool is_output_truncated_ = false;
   std::deque<Effect> effects_;
   Condition changed_;
 };

@@ -70,6 +70,27 @@ wire::StoredOutputT OutputLog::to_stored(size_t max_size, uint64_t min_offset) c
   return stored;
 }
 
+wire::StoredOutputT OutputLog::mark_position() {
+  if (partial_byte_count_ > kMaxLineSize) {
+    flush_all_tasks();
+  }
+  return to_stored(kMaxRetainedSize, end_offset_);
+}
+
+void OutputLog::truncate_to(const wire::StoredOutputT& position) {
+  end_offset_ = position.dropped_byte_count;
+  while (!chunks_.empty() && chunks_.back().offset >= end_offset_) {
+    chunks_.pop_back();
+  }
+  if (!chunks_.empty()) {
+    chunks_.back().text.resize(end_offset_ - chunks_.back().offset);
+  }
+  const std::optional<uint64_t> cursor = reader_cursor_;
+  open_line_tasks_.fill(kNoTask);
+  append_stored(position);
+  reader_cursor_ = cursor ? std::optional(std::min(*cursor, end_offset_)) : std::nullopt;
+}
+
 wire::StoredOutputT OutputLog::copy_range(uint64_t start_offset, uint64_t end_offset) const {
   wire::WatchJobReplyT reply;
   for (reply.next_cursor = start_offset; reply.next_cursor < end_offset;) {

@@ -30,6 +30,11 @@ class OutputLog {
   /// Takes the state of `stored`, but keeps the present bytes if those of `stored` continue them.
   void append_stored(const wire::StoredOutputT& stored);
 
+  /// Returns the end offset and the unterminated lines. It first appends those if they exceed kMaxLineSize together.
+  wire::StoredOutputT mark_position();
+  /// Removes the output that follows `position`, which is from `mark_position`.
+  void truncate_to(const wire::StoredOutputT& position);
+
   void append_output(uint32_t task_index, bool is_stderr, std::string_view text);
   /// Appends a line of Floe's own to stderr, and first ends an unterminated line of either stream.
   void append_notice(std::string_view text);

@@ -55,6 +55,33 @@ TEST(OutputLogTest, LongLineIsBrokenOnlyByAnotherTask) {
   EXPECT_EQ(read_stdout(log), piece + piece + "\nother\n");
 }
 
+TEST(OutputLogTest, TruncationRestoresTheUnterminatedLines) {
+  OutputLog log;
+  log.append_output(0, false, "first\nsec");
+  const wire::StoredOutputT position = log.mark_position();
+  log.append_output(0, false, "tion\n");
+  log.append_output(1, true, "error\n");
+  log.append_output(1, false, "unterminated");
+  log.set_reader_cursor(log.get_end_offset());
+  log.truncate_to(position);
+  log.append_output(0, false, "ond\n");
+  log.flush_all_tasks();
+  EXPECT_EQ(read_stdout(log), "first\nsecond\n");
+  EXPECT_EQ(log.get_unread_size(), 7);
+}
+
+TEST(OutputLogTest, TruncationBeforeTheRetainedOutputKeepsItsOffset) {
+  OutputLog log;
+  log.append_output(0, false, "first\n");
+  const wire::StoredOutputT position = log.mark_position();
+  for (int index = 0; index < 100; ++index) {
+    log.append_output(0, false, std::string(OutputLog::kMaxLineSize, 'x') + "\n");
+  }
+  log.truncate_to(position);
+  EXPECT_EQ(log.get_start_offset(), 6);
+  EXPECT_EQ(log.get_end_offset(), 6);
+}
+
 TEST(OutputLogTest, AlternatingStreamsStayBoundedAndKeepTheirOffsets) {
   constexpr uint64_t kLineCount = 200'000;
   OutputLog log;
