@@ -122,8 +122,13 @@ A new process erased records silently unless its predecessor had truncated the f
 Now any file that a start has opened and a step has written is noted in the job's record, and copied before a later process erases it. It is never
 continued: a start that fills its file would put that behind the records.
 
-- Noting every file that a step writes would grow the record without bound. So of the files that steps create, only each process's first 64 count.
-- The observer does not know the step, and a step may create a restart file and open it again. So such a file counts from its second reopen, or its first after a cut.
+- At first only the first 64 files that a process's steps created counted, and only from their second reopen. That left a silent loss.
+  Now every file that a step writes counts, and each limit errs towards naming. The [one exemption](task-files.md#recreated-files) needs evidence.
+- That evidence needs the step index, which the observer now reads from the task's segment, or from a rank's control file. Counting opens instead
+  would name each restart file that is created and then reopened.
+- Rejected, by reasoning: the modification time alone, since a rollback sets it; a Bloom filter, which when full copies every stale output of an earlier run;
+  and withdrawing the name at the second replacement, since the program may have copied the incomplete file meanwhile.
+- The price: a move between a restart file's first and second write names it. If checkpoints replace the process more often than it writes that file, that lasts.
 - A file that a start deletes is only named, once the start has ended without creating it again. A copy beside it would make `rm -r` fail.
 
 ## Other writers

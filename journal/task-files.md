@@ -53,8 +53,19 @@ A freeze, a move and a restore need no evidence, and their new process may erase
 | The new process | Floe |
 |---|---|
 | Truncates a write-only file at its start, as `model > log` does | Continues the file, without repeating its unchanged first lines. |
-| Recreates or replaces any other such file | First copies it to `FILE.floe-N`, and names it. |
+| Recreates or replaces any other file that a step has written | First copies it to `FILE.floe-N`, and names it. |
 | Deletes another file at its start | Names it. |
+
+### Recreated files
+
+A *snapshot* is neither copied nor named. It is a file that no step has extended, and that one process has written in one step and replaced in a later one,
+such as a restart file. Before its first replacement it looks like a log with one record, so a new process copies and names it then.
+
+- A file that one step has written is only named if the new process deletes it before it creates another, or if it exceeds 16 MiB and `FILE.floe-1` exists.
+- A process that has loaded libnetcdf may also replace such a file once it has opened it for reading, as it must to continue a diskless dataset.
+- A step's deletion is not named unless the process then creates that path.
+- A job's record holds about 2,000 paths. Beyond them, every file that has changed since an hour before the job's submission counts as written by a step.
+- The steps of an MPI rank are its calls of `floe_should_save`. With `--save-signal`, each open of a file counts as a step.
 
 ### Open files that a cut names
 
@@ -86,6 +97,7 @@ created or overwritten stays too, since it may hold the only copy.
 
 A checksum tells the job's writes from others. It cannot cover mappings, AIO, io_uring, overlapping writes of several tasks, a host's crash, or
 over 8 GiB of moved files. If it fails for such a reason, the file is restored and named, and `FILE.floe-N` keeps the replaced blocks at their offsets.
+A file that was mapped for writing is named even if it is unchanged.
 The working directory is named if a task has set up io_uring, which can open files unobserved, or has written through mounts that only it has.
 
 An empty file stays, as a marker, unless it was created exclusively or its directory is rolled back.

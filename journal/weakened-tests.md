@@ -22,7 +22,7 @@ These are weaker, and may hide a loss:
 | Test | Change | What is no longer checked |
 |---|---|---|
 | `test_pages_are_intact_after_each_pass_and_a_restore_undoes_the_later_ones` | A discard and another pass now precede its second check (f08c6483). | The stores of the first pass after the checkpoint, which the discard erases |
-| `faulty-alarm` | It spared hosts of tasks. It now spares each node that the record says a job needs, or whose request for a job's location is open (d53d5e12). | The death of a home with no standby, or whose job ended after the last cut. That remainder of [L552](bugs/L552-home-of-laptop-job.md) has no expected failure. An alarm whose victims are all spared at the last moment still counts as survived. |
+| `faulty-alarm` | It spared hosts of tasks. It now spares each node that the record says a job needs, or whose request for a job's location is open (d53d5e12). | The death of a home with no standby, or whose job ended after the last cut. That remainder of [L552](bugs/L552-home-of-laptop-job.md) has a strict expected failure. An alarm whose victims are all spared at the last moment still counts as survived. |
 | | It breaks no disk if the record lists two others as suspect or failed (68ad088d). | That alarm. A third loss exceeds the promise, but the exemption trusts the record, and the commit names no seed and adds no test. |
 | `view-change-alarm` | It spares a node with an open request for a job's location, and the only peer of an isolated node. | See the next section. It also isolates a node only with a leader that is healthy, on mains and not leaving. |
 

@@ -1,6 +1,6 @@
 # L542: A new process erased earlier records, and nothing kept or named them
 
-State: partly fixed
+State: fixed
 
 **Found by** reading, and then reproduced with seven programs. Their start preallocated or mapped a file, deleted it if it existed, renamed another over it,
 rotated it, or emptied the output directory. One created its log in the first step of each process.
@@ -11,5 +11,5 @@ rotated it, or emptied the output directory. One created its log in the first st
 
 **Test.** `tests/bindings/test_recreated_files.py`.
 
-**What remains.** A file that a step creates, closes and reopens at most once before a move, with no cut between, is still erased silently.
-So is one that follows the first 64 of its process. The observer would need the step index, which only the task's shared segment has.
+**Second fix.** A file that a step created and closed was still erased silently: after 64 others, or with at most one reopen. Now every file that a step
+writes counts, unless the job has shown that it is a [snapshot](../task-files.md#recreated-files).

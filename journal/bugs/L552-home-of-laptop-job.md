@@ -6,4 +6,4 @@ State: partly fixed
 - **Cause.** The third fix of [K14](K14-suspend-during-a-long-step.md) put the only copy of such a job's record on a node with no task.
 - **Fix.** A host is the job's [standby](../job-homes.md#standbys).
 - **Limit.** The home is still needed before the job's first release, while its tasks move, and from its end until the next cut.
-- **Tests.** `sim/standby_test.cc` and `tests/bindings/test_job_standby.py`.
+- **Tests.** `sim/standby_test.cc` and `tests/bindings/test_job_standby.py`, which has a strict expected failure for the last case.

@@ -8,3 +8,6 @@ State: partly fixed
 MPI-IO held no data in the test, but its descriptor looks like that of any unknown library, so its files are named.
 
 **Tests.** `test_open_hdf5_or_mpi_io_file_has_each_record_once`, `test_open_file_that_libfloe_cannot_flush_is_named`. `test_open_compressed_file_has_each_record_once` is an expected failure.
+
+**No sound mechanism is known for a compressor.** A rank continues after a checkpoint, and a forked copy of it cannot exit: it lacks MPI's threads, and its exit
+would end the stream that the rank continues. Ending the ranks at each save breaks the promise that a checkpoint restarts none.

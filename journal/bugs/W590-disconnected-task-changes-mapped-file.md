@@ -1,6 +1,6 @@
 # W590: A disconnected task changed a mapped file after a rollback
 
-State: fixed
+State: partly fixed
 
 **Cause.** A machine is paused between its task's `floe_disconnect` and exit, and wakes after the job has run again elsewhere. The disconnect has
 ended the process's own suspension, so it races with the node's `LeaseWatchdog`. A system call that changes a file waits for the lease in the
@@ -10,3 +10,7 @@ ended the process's own suspension, so it races with the node's `LeaseWatchdog`.
 node suspends a process that is not connected and has not called it, or whose main thread has exited.
 
 **Test.** `test_disconnected_task_of_a_dropped_node_changes_no_file[mapping]`.
+
+**Second fix.** An independent tester (a model) had such a process store after the rollback: a child, or a program that the task had executed. No lease can stop that
+store, so a rollback now names every file of its cut that the job has since mapped for writing, changed or not. Not built: giving the file a new inode, which would
+fence the mapping, but break its hard links and copy all of it. The test is `test_restore_names_a_file_that_a_child_has_mapped_and_not_yet_changed`.

@@ -115,6 +115,7 @@ class SimulatedLauncher::ProcessHandle : public TaskProcess, public AsyncScope {
     }
   }
   void mark_started() override {}
+  void set_step_reader(std::function<uint64_t()> /*read_step_index*/) override {}
   std::vector<FileEvent> take_file_events() override {
     if (!process_ || !process_->has_open_file() || std::exchange(has_reported_file_, true)) {
       return {};

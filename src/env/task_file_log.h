@@ -28,10 +28,17 @@ inline bool has_compressed_suffix(std::string_view path) {
                              [&](const char* suffix) { return path.ends_with(suffix); });
 }
 
+/// A *file key* is the path of a file and one of these suffixes. See StepOutputTracker. Beyond about kMaxFileKeyCount
+/// keys, a job stores only the suffix, which stands for every file that has changed since the job was submitted.
+inline constexpr const char* kExtendedFileSuffix = "/";
+inline constexpr const char* kWrittenFileSuffix = "//";
+inline constexpr const char* kReplacedFileSuffix = "///";
+inline constexpr size_t kMaxFileKeyCount = 2048;
+
 enum class FileEventKind : uint8_t {
   /// The task may buffer data for a file. It has no path, and is reported once for each process.
   kOpened,
-  /// The task truncated the file before its first step, and has appended to it since.
+  /// The task truncated the file before its first step, and has appended to it since. Or the path is a file key.
   kContinuable,
   /// The file has lost records.
   kDamaged,
@@ -94,6 +101,9 @@ struct FileObservation {
   bool allows_setuid = false;
   /// If not 0, it replaces the job's id in the UndoLogLocation.
   uint64_t undo_log_id = 0;
+  int64_t submission_unix_seconds = 0;
+  /// The process runs an MPI rank that calls floe_should_save.
+  bool has_rank_steps = false;
 };
 
 /// Determines the directory of a job's undo logs.

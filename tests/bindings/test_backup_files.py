@@ -5,6 +5,10 @@ import pytest
 APPEND_RECORD = "with open('log', 'a') as log: print(task.step_index, file=log)"
 
 
+class RepeatedRecords(Exception):
+    pass
+
+
 def advance_job(cluster):
     cluster.wait_for_step("job", cluster.get_job("job")["step_index"] + 5)
 
@@ -78,6 +82,44 @@ def test_second_restore_of_a_backup_names_the_directory(cluster, make_cluster, j
         cluster.run("resume", "job")
         advance_job(cluster)
         assert cluster.get_job("job")["untruncated_files"] == expected_paths
+
+
+@pytest.mark.xfail(reason="W581: no undo log has the first restored job's changes", raises=RepeatedRecords, strict=True)
+def test_second_restore_of_a_backup_has_each_record_once(cluster, make_cluster, jobs, tmp_path):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    cluster.run("freeze")
+    cluster.run("backup", tmp_path / "backup")
+    for _ in range(2):
+        cluster = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
+        cluster.run("resume", "job")
+        advance_job(cluster)
+    _, records = finish_job(cluster, jobs)
+    if len(records) > len(set(records)):
+        raise RepeatedRecords
+
+
+@pytest.mark.parametrize("has_power_cut", [False, True])
+def test_source_that_resumes_after_a_restore_elsewhere_names_the_directory(
+        cluster, make_cluster, jobs, tmp_path, has_power_cut):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
+    cluster.run("pause", "job")
+    for _ in range(3):  # The source's undo logs expire.
+        cluster.run("checkpoint")
+    cluster.run("backup", tmp_path / "backup")
+    target = make_cluster()
+    target.create(1, checkpoint_interval="off")
+    target.run("restore", "--from", tmp_path / "backup", "--paused")
+    target.run("resume", "job")
+    advance_job(target)
+    target.run("pause", "job")
+    if has_power_cut:
+        cluster.cut_power()
+        cluster.power_on()
+    cluster.run("resume", "job")
+    report, _ = finish_job(cluster, jobs)
+    assert report["untruncated_files"] == [f"{tmp_path}/"]
 
 
 @pytest.mark.parametrize("options, pattern", [([], "log.floe-*"), (["--append-file=log"], "log.floe-removed/*")])

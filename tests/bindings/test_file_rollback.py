@@ -387,6 +387,7 @@ def test_tasks_that_replace_one_file_at_once_have_each_rename_logged(cluster, jo
             os.replace(f"new{task.index}", "latest")
     """
     jobs.start_job("job", "--tasks=4", step=step)
+    cluster.wait_for_step("job", 2)  # Only the second step shows that the program replaces the file.
     cluster.run("checkpoint")
     jobs.wait_for_progress("job")
     cluster.run("restore")
@@ -457,6 +458,17 @@ def test_mapped_file_with_no_descriptor_is_rolled_back(cluster, jobs):
     assert int.from_bytes((jobs.directory / "counter").read_bytes(), "little") == step_count
 
 
+def test_restore_names_a_file_that_a_child_has_mapped_and_not_yet_changed(cluster, jobs):
+    """On a dropped machine, that child could store to it after the rollback."""
+    cluster.create(1, checkpoint_interval="off")
+    (jobs.directory / "data").write_text("0")
+    script = "import mmap; file = open('data', 'r+b'); mmap.mmap(file.fileno(), 1)"
+    run_after_checkpoint(cluster, jobs, f"run([sys.executable, '-c', {script!r}], check=True)",
+                         setup="from subprocess import run")
+    cluster.run("restore")
+    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
+
+
 def test_cut_of_a_finished_job_gets_its_records_back(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
@@ -510,6 +522,7 @@ def test_unprivileged_node_observes_files_unless_setuid_is_allowed(cluster, jobs
     subprocess.run([*prefix, *floe], check=True)
     setup = "print(*(line for line in open('/proc/self/status') if line.startswith('NoNewPrivs')))"
     jobs.start_job("job", "--tasks=1", *options, setup=setup, step=f"{APPEND_RECORD}\n{PUBLISH_READ_ONLY_FILE}")
+    cluster.wait_for_step("job", 2)  # Only the second step shows that the program replaces the file.
     cluster.run("checkpoint")
     jobs.wait_for_progress("job")
     cluster.run("restore")

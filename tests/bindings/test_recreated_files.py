@@ -7,6 +7,7 @@ import pytest
 RECORD = "b'<%04d>' % task.step_index"
 APPEND = f"with open('log', 'ab') as log: log.write({RECORD})"
 PREALLOCATE = "log = open('log', 'w+b', buffering=0); log.truncate(60000)"
+ONCE = "from pathlib import Path; import itertools; once = lambda calls=itertools.count(): next(calls) == 0"
 
 # The statements of the start, and those of each step.
 ERASING_PROGRAMS = {
@@ -19,11 +20,28 @@ ERASING_PROGRAMS = {
     "created_in_a_step": ("import functools; create = functools.cache(lambda: open('log', 'w').close())",
                           f"create()\n{APPEND}"),
 }
+# The statements of each step, after ONCE.
+NAMED_PROGRAMS = {
+    "reopened_once": f"if once():\n    open('log', 'w').close()\n    {APPEND}",
+    "deleted": f"if once():\n    Path('log').unlink(missing_ok=True)\n    {APPEND}",
+    "replaced_by_rename": "once() and (Path('new').write_text('1'), os.rename('new', 'log'))",
+    # As H5Fcreate does.
+    "opened_before_the_truncation": "once() and (open('log', 'a').close(), Path('log').write_text('1'))",
+    # As a Fortran unit at its default position does.
+    "truncated_after_the_record": "if once():\n    log = os.open('log', os.O_RDWR | os.O_CREAT)\n"
+                                  "    os.ftruncate(log, os.write(log, b'1')); os.close(log)",
+    "also_emptied_periodically": f"(once() or task.step_index % 2 == 0) and open('log', 'w').close()\n{APPEND}",
+}
 HARMLESS_PROGRAMS = {
     "start_file": ("exists('pid') and os.remove('pid'); print(os.getpid(), file=open('pid', 'w'), flush=True)", ""),
     "published_start_file": ("print(1, file=open('new', 'w'), flush=True); os.rename('new', 'options')", ""),
     "temporary_start_file": ("print(1, file=open('new', 'w'), flush=True); os.remove('new')", ""),
     "rewritten_in_each_step": ("", f"open('log', 'w').close()\n{APPEND}"),
+    "reopened_in_each_rewrite": ("", f"open('log', 'w').close()\n{APPEND}\n{APPEND}\n{APPEND}"),
+    "published_in_each_step": (ONCE, "Path('new').write_text('1'); os.rename('new', 'log')"),
+    "rotated_in_each_step": (ONCE, "exists('log') and os.rename('log', 'log.old'); Path('log').write_text('1')"),
+    "old_outputs_deleted": (ONCE, "Path(f'log{task.step_index}').write_text('1')\n"
+                                  "Path(f'log{task.step_index - 2}').unlink(missing_ok=True)"),
 }
 
 
@@ -47,10 +65,30 @@ def test_records_that_a_new_process_erases_are_copied_and_named(cluster, jobs, p
     assert job["untruncated_files"] == [str(jobs.directory / ("log.old" if program == "rotated" else "log"))]
 
 
-@pytest.mark.xfail(reason="L542: a file that is opened only twice looks like one that each step rewrites", strict=True)
-def test_single_record_that_a_new_process_erases_is_named(cluster, jobs):
-    step = f"global is_created\nif not is_created:\n    is_created = open('log', 'w').close() is None\n    {APPEND}"
-    assert run_in_three_processes(cluster, jobs, "is_created = False", step)["untruncated_files"] != []
+@pytest.mark.parametrize("earlier_file_count", [0, 100, 2100])
+def test_single_record_that_a_new_process_erases_is_copied_and_named(cluster, jobs, earlier_file_count):
+    """2100 files exceed the keys in a job's record."""
+    step = f"""
+        for index in range({earlier_file_count} if task.step_index == 0 else 0):
+            with open(f'other{{index}}', 'w') as file: file.write('1')
+        if once():
+            with open('log', 'wb') as log: log.write({RECORD})
+    """
+    job = run_in_three_processes(cluster, jobs, ONCE, step)
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
+    assert len({path.read_bytes() for path in jobs.directory.glob("log*")}) == 3
+
+
+@pytest.mark.parametrize("program", NAMED_PROGRAMS)
+def test_file_that_a_step_of_each_process_erases_is_named(cluster, jobs, program):
+    job = run_in_three_processes(cluster, jobs, ONCE, NAMED_PROGRAMS[program])
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
+
+
+def test_large_output_of_one_step_is_copied_only_once(cluster, jobs):
+    job = run_in_three_processes(cluster, jobs, ONCE, "once() and Path('log').write_bytes(bytes(17 << 20))")
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
+    assert sorted(path.name for path in jobs.directory.glob("log*")) == ["log", "log.floe-1"]
 
 
 def test_outputs_of_steps_that_a_new_process_deletes_are_named(cluster, jobs):

@@ -94,6 +94,33 @@ def test_open_hdf5_or_mpi_io_file_has_each_record_once(cluster, tmp_path, mode):
                 assert file["step"][:, rank].tolist() == steps
 
 
+def test_restart_names_only_the_recreated_files_that_have_records_of_steps(cluster, tmp_path):
+    script = """if True:
+        import itertools, time, floe
+        from pathlib import Path
+        Path("grid").write_text("1")
+        path = floe.get_restart_directory() / "step"
+        first_step = int(path.read_text()) if path.exists() else 0
+        for step in itertools.count(first_step):
+            if floe.should_save(step):
+                path.write_text(str(step))
+                floe.complete_save()
+            Path("latest").write_text("header")
+            with open("latest", "a") as latest:
+                print(step, file=latest)
+            if step == first_step:
+                Path("log").write_text(str(step))
+            time.sleep(0.005)"""
+    start_python_job(cluster, 1, "-c", script)
+    wait_for_steps(cluster, 5)
+    cluster.run("pause", "model")
+    cluster.run("resume", "model")
+    wait_for_steps(cluster, 5)
+    cluster.run("pause", "model")
+    assert cluster.get_job("model")["untruncated_files"] == [str(tmp_path / "log")]
+    assert [(path.name, path.read_text()) for path in tmp_path.glob("*.floe-*")] == [("log.floe-1", "0")]
+
+
 def test_open_file_that_libfloe_cannot_flush_is_named(cluster, tmp_path):
     script = """if True:
         import gzip, itertools, mmap, os, time, floe

@@ -63,6 +63,7 @@ Result<> copy_process_attributes(wire::RunJobRequestT& request) {
   }
   request.umask = static_cast<int32_t>(::umask(S_IRWXG | S_IRWXO));
   ::umask(request.umask);
+  request.submission_unix_seconds = std::time(nullptr);
   return Ok{};
 }
 

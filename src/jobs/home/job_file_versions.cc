@@ -8,7 +8,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "base/probe.h"
 #include "jobs/home/job.h"
 #include "jobs/record/job_record.h"
@@ -45,9 +44,7 @@ FileVersion Job::get_write_version() const { return get_file_version() + 1; }
 void Job::handle_file_event(const wire::TaskEventT& event) {
   switch (event.kind) {
     case wire::TaskEventKind::kFileContinuable:
-      if (const uint64_t hash = hash_bytes(event.text); !std::ranges::binary_search(record_.continued_files, hash)) {
-        record_.continued_files.insert(std::ranges::lower_bound(record_.continued_files, hash), hash);
-      }
+      add_continued_file(record_, event.text);
       break;
     case wire::TaskEventKind::kFileUnflushed:
       add_named_files(unflushed_files_, {event.text});

@@ -55,6 +55,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.files.trial_paths = trial_files_.created_paths;
   command.files.allows_setuid = request.allows_setuid;
   command.files.undo_log_id = request.undo_log_id;
+  command.files.submission_unix_seconds = request.submission_unix_seconds;
   working_directory_ = request.working_directory;
   is_restartable_ = request.is_restartable;
   flush_report_ = {};
@@ -72,6 +73,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   set_variable(command.environment, kTaskTokenVariable, token_);
   is_rank_ = request.state_size > 0;
   if (is_rank_) {
+    command.files.has_rank_steps = request.save_signal == 0;
     command.program = kRankAgentProgram;
     command.arguments.insert(
         command.arguments.begin(),
@@ -312,7 +314,7 @@ void LocalTask::assign_slot(std::shared_ptr<const TaskSegment> segment, const wi
   const bool had_cpp_stream = segment_ && segment_->get_slot(index_).has_cpp_stream;
   const bool had_flushed_files = segment_ && segment_->get_slot(index_).has_flushed_files;
   flush_deadline_.reset();
-  segment_ = std::move(segment);
+  const std::shared_ptr<const TaskSegment> previous_segment = std::exchange(segment_, std::move(segment));
   segment_->get_slot(index_).has_flushed_files = had_flushed_files;
   segment_->get_slot(index_).has_cpp_stream = had_cpp_stream;
   segment_->get_slot(index_).has_open_dataset = had_open_dataset;
@@ -320,8 +322,16 @@ void LocalTask::assign_slot(std::shared_ptr<const TaskSegment> segment, const wi
   // Neighbours that were stopped in different steps have nothing but the end of a step between them.
   segment_->get_slot(index_).phase = task.step_index() + (task.has_finished_step() ? 2 : 1);
   segment_->store_position({task.step_index(), index_, wire::TaskState::kJoining, 0});
+  update_step_reader();
   if (join_) {
     mark_joined();
+  }
+}
+
+void LocalTask::update_step_reader() {
+  if (process_ && !is_rank_) {
+    process_->set_step_reader(
+        [segment = segment_.get(), index = index_] { return segment->load_position(index).step_index(); });
   }
 }
 
@@ -361,6 +371,7 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
   stage_ = Stage::kStepping;
   client_ = client;
   if (process_) {
+    update_step_reader();
     process_->mark_started();
   }
   if (!std::exchange(has_started_, true)) {

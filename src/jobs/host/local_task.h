@@ -110,6 +110,8 @@ class LocalTask {
   void report_file_events();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
+  /// Lets the observer of the process's files read the step index in `segment_`.
+  void update_step_reader();
 
   Clock& clock_;
   ReportQueue& reports_;

@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/hash.h"
 #include "jobs/record/directory_check.h"
 #include "jobs/record/job_record.h"
 
@@ -20,6 +21,18 @@ constexpr size_t kMaxMountCount = 64;
 std::string get_loaded_path(const std::string& file) { return file.substr(file.find(' ') + 1); }
 
 }  // namespace
+
+void add_continued_file(wire::JobRecordT& record, std::string_view text) {
+  constexpr size_t kKeyCountPerTask = 8;
+  std::vector<uint64_t>& hashes = record.continued_files;
+  if (text.ends_with('/') && hashes.size() >= kMaxFileKeyCount + kKeyCountPerTask * record.request->task_count &&
+      !std::ranges::binary_search(hashes, hash_bytes(text))) {
+    text.remove_prefix(text.find_last_not_of('/') + 1);
+  }
+  if (const uint64_t hash = hash_bytes(text); !std::ranges::binary_search(hashes, hash)) {
+    hashes.insert(std::ranges::lower_bound(hashes, hash), hash);
+  }
+}
 
 void add_loaded_file(wire::JobRecordT& record, const std::string& file) {
   std::vector<std::string>& files = record.loaded_files;

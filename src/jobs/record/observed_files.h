@@ -9,6 +9,9 @@
 
 namespace floe {
 
+/// `text` is that of a FileEventKind::kContinuable event.
+void add_continued_file(wire::JobRecordT& record, std::string_view text);
+
 /// `file` is "SHA256 PATH".
 void add_loaded_file(wire::JobRecordT& record, const std::string& file);
 /// Returns the paths of the record's `loaded_files`, in ascending order.

@@ -97,7 +97,7 @@ std::optional<FileChange> describe_write(const FileCall& call, uint64_t file_siz
   change.end_offset = change.offset + call.size;
   change.is_digested = call.contents != FileCall::Contents::kUnchanged;
   if (is_mapping || call.contents == FileCall::Contents::kUnknown) {
-    change.flags |= kHasUnobservedWrites;
+    change.flags |= kHasUnobservedWrites | (is_mapping ? uint64_t{kWasMapped} : 0);
   } else if (call.source_descriptor >= 0) {
     add_copied_bytes(call, change);
   } else if (is_data) {

@@ -12,6 +12,7 @@
 #include "linux/files/call_changes.h"
 #include "linux/files/caller_path.h"
 #include "linux/files/code_files.h"
+#include "linux/files/file_rollback.h"
 #include "linux/files/shared_mounts.h"
 
 namespace floe {
@@ -203,6 +204,7 @@ CallResult FileCallHandler::handle_open(const FileCall& call) {
     if (const std::optional<std::string> name = find_code_path(call.path.name)) {
       report_code_file(call.path.directory, *name);
     }
+    restart_tracker_.handle_read_only_open(call);
     return {};
   }
   bool is_process_link = false;
@@ -286,7 +288,7 @@ void FileCallHandler::handle_rename(const FileCall& call) {
     return;
   }
   if (source && target) {
-    restart_tracker_.handle_rename(*source, *target);
+    restart_tracker_.handle_rename(call, *source, *target);
     std::vector<FileChange> changes = describe_rename(source->path, target->path, call.flags);
     std::set<std::string> unlogged_paths;
     for (const FileChange& change : changes) {
@@ -327,7 +329,11 @@ UndoLogWriter& FileCallHandler::get_log() {
     const UndoLogLocation location =
         make_undo_log_location(command_.files.undo_log_id != 0 ? command_.files.undo_log_id : command_.job_id,
                                command_.working_directory, command_.environment);
-    log_.emplace(list_undo_directories(configured_directory_, location).front(), version, UndoLogWriter::Limits());
+    const std::vector<fs::path> directories = list_undo_directories(configured_directory_, location);
+    log_.emplace(directories.front(), version, UndoLogWriter::Limits());
+    if (has_restore_marker(directories)) {
+      state_.add_event(FileEventKind::kDamaged, command_.working_directory + "/");
+    }
   }
   return *log_;
 }

@@ -157,6 +157,11 @@ void FileObserver::start_observing(pid_t process_id, const MappingLease& lease, 
   isolation->get_future().wait();
 }
 
+void FileObserver::set_step_reader(std::function<uint64_t()> read_step_index) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->step_reader = std::move(read_step_index);
+}
+
 std::vector<FileEvent> FileObserver::take_events() {
   if (!state_->has_events) {
     return {};

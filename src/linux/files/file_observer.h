@@ -20,6 +20,8 @@ class FileObserver {
   static Result<std::unique_ptr<FileObserver>> create(const TaskCommand& command,
                                                       std::shared_ptr<WrittenFiles> written_files);
 
+  ~FileObserver() { set_step_reader(nullptr); }
+
   /// Returns what the new process must run before it executes the program.
   std::function<void()> get_child_setup() const;
   /// Call it once that process has been started. `undo_directory` is as in `list_undo_directories`.
@@ -28,6 +30,7 @@ class FileObserver {
   // As in TaskProcess.
   void set_file_version(FileVersion version) { state_->version = version; }
   void mark_started() { state_->mark_started(); }
+  void set_step_reader(std::function<uint64_t()> read_step_index);
   uint64_t get_write_count() const { return state_->write_count; }
   std::vector<FileEvent> take_events();
   OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const;

@@ -70,6 +70,8 @@ bool are_logs_complete(const std::vector<fs::path>& directories, FileVersion ver
 
 /// Each restore of a backup leaves a marker among the logs of its source, since those lack the restored job's changes.
 constexpr std::string_view kRestoreMarkerPrefix = "restored-";
+/// They share this one, which the source's processes find without a listing.
+constexpr std::string_view kAnyRestoreMarkerName = "restored";
 
 /// Adds the marker of a source's `rollback`. Returns whether that has succeeded, and no other restore has left one.
 bool claim_undo_logs(const std::vector<fs::path>& directories, const FileRollback& rollback) {
@@ -77,8 +79,13 @@ bool claim_undo_logs(const std::vector<fs::path>& directories, const FileRollbac
   bool is_sole_user = true;
   for (const fs::path& directory : directories) {
     if (rollback.source_write_version != 0) {
-      const FileDescriptor marker(::open((directory / own_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-      is_sole_user &= marker ? ::fsync(marker.get()) == 0 : errno == ENOENT;
+      if (directory == directories.front()) {
+        ::mkdir(directory.c_str(), 0700);  // The source has no logs if it has not run since its oldest cut.
+      }
+      for (const fs::path& path : {directory / own_name, directory / kAnyRestoreMarkerName}) {
+        const FileDescriptor marker(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+        is_sole_user &= marker ? ::fsync(marker.get()) == 0 : errno == ENOENT;
+      }
     }
     std::error_code error;
     for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
@@ -281,10 +288,23 @@ Result<std::vector<std::string>> roll_back_files(const fs::path& configured_dire
       rollback.must_log_changes ? UndoLogWriter::Limits{UINT64_MAX, UINT64_MAX} : UndoLogWriter::Limits());
   Result<std::vector<std::string>> paths = RollbackPlan(*histories, *referenced_files, log, rollback.must_log_changes)
                                                .restore_paths(rollback.is_listing_only);
-  if (paths && !are_changes_known) {
+  FLOE_RETURN_IF_ERROR(paths);
+  // No lease fences a store to a mapping, so a process of a dropped machine may still change the restored file.
+  for (const auto& [path, history] : *histories) {
+    if (history.has_flag(kWasMapped) && S_ISREG(history.get_origin().mode) && std::ranges::count(*paths, path) == 0) {
+      paths->push_back(path);
+    }
+  }
+  if (!are_changes_known) {
     paths->push_back(rollback.location.working_directory + "/");
   }
   return paths;
+}
+
+bool has_restore_marker(const std::vector<fs::path>& directories) {
+  return std::ranges::any_of(directories, [](const fs::path& directory) {
+    return ::access((directory / kAnyRestoreMarkerName).c_str(), F_OK) == 0;
+  });
 }
 
 void expire_undo_logs(const fs::path& configured_directory, const UndoLogLocation& location,

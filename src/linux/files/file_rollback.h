@@ -21,4 +21,7 @@ Result<std::vector<std::string>> roll_back_files(const std::filesystem::path& co
 void expire_undo_logs(const std::filesystem::path& configured_directory, const UndoLogLocation& location,
                       FileVersion first_version);
 
+/// Whether a job that was restored from a backup has taken over the files of the job that has these log `directories`.
+bool has_restore_marker(const std::vector<std::filesystem::path>& directories);
+
 }  // namespace floe

@@ -4,8 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <cstdio>
+
 #include "base/hash.h"
 #include "linux/files/call_changes.h"
+#include "linux/files/caller_path.h"
 #include "linux/files/undo_log.h"
 
 namespace floe {
@@ -15,11 +18,9 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxContinuablePathCount = 16384;
 constexpr uint64_t kMaxHeaderSize = 1 << 20;
-/// Each may add a hash to the job's record.
-constexpr size_t kMaxFirstStepFileCount = 64;
-
-/// The text of the kContinuable event of `report_written_file`. No file has this path.
-std::string make_written_file_key(const std::string& path) { return path + "/"; }
+/// A step's whole output, as opposed to a file that steps extend, is copied only once if it is larger. A job that
+/// rewrites it once in each process would fill the disk.
+constexpr uint64_t kMaxRepeatedCopySize = 16 << 20;
 
 /// False for a compressor's header, which must precede each of its members.
 bool is_text_lines(std::string_view bytes) { return bytes.ends_with('\n') && bytes.find('\0') == bytes.npos; }
@@ -45,15 +46,26 @@ bool may_be_fortran_open(const FileCall& call) {
 }  // namespace
 
 FileDescriptor RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
-  if (state_.has_started) {
-    handle_step_open(call, file);
-  } else if (FileDescriptor continued = handle_initial_open(call, file)) {
-    return continued;
+  if (!state_.has_started) {
+    return handle_initial_open(call, file);
   }
-  if (was_written(file.path)) {
-    reopened_paths_.insert(file.path);
-  }
+  handle_step_open(call, file);
   return {};
+}
+
+// A diskless NetCDF dataset is written whole at each cut, so its next process must read it and then replace it. In
+// other programs such an open may only test whether the file exists.
+void RestartTracker::handle_read_only_open(const FileCall& call) {
+  if (!observation_.is_resumed || observation_.continued_files.empty() || (call.flags & (O_PATH | O_DIRECTORY)) != 0) {
+    return;
+  }
+  std::error_code error;
+  const std::string path =
+      fs::read_symlink(get_own_link(resolve_caller_path(call.thread_id, call.path, true).file), error);
+  if (!error && !has_records_of_several_steps(path) && !step_outputs_.has_changed(path) &&
+      step_outputs_.had_records(path) && has_mapping(fmt::format("/proc/{}", call.thread_id), "/libnetcdf")) {
+    step_outputs_.adopt_contents(path);
+  }
 }
 
 bool RestartTracker::is_left_by_trial(const ObservedFile& file) const {
@@ -107,23 +119,19 @@ FileDescriptor RestartTracker::handle_initial_open(const FileCall& call, const O
 // A step that opens its file once in each process looks like one that opens it once in the job.
 void RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& file) {
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
+  step_outputs_.note_open(file);
+  if (is_truncating || file.mode == 0) {
+    handle_step_erasure(file);
+  }
   if (is_truncating) {
     initial_files_.erase(file.path);
-    if (has_earlier_records(file) && !reopened_paths_.contains(file.path)) {
-      keep_earlier_records(file);
-      mark_recreated(file.path);
-    }
+    step_outputs_.note_truncation(call, file);
   }
   if (is_truncating || (file.mode == 0 && may_be_fortran_open(call))) {
     note_step_file(file.path);
   }
   const bool is_creating = is_truncating || (file.mode == 0 && (call.flags & O_APPEND) == 0);
   set_continuable(file.path, !is_creating && !may_be_fortran_open(call));
-  if (is_creating || file.mode == 0) {
-    note_step_creation(file.path);
-  } else {
-    note_step_reopen(file.path);
-  }
   if (is_creating) {
     if (step_created_paths_.size() >= kMaxRememberedPathCount) {
       step_created_paths_.clear();
@@ -138,21 +146,12 @@ void RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& 
   }
 }
 
-void RestartTracker::note_step_creation(const std::string& path) {
-  if (const auto found = first_step_files_.find(path); found != first_step_files_.end()) {
-    found->second.is_settled = true;
-  } else if (first_step_files_.size() < kMaxFirstStepFileCount) {
-    first_step_files_[path] = {.version = state_.version};
-  }
-}
-
-// The observer does not know the step. A step that rewrites a whole file may open it once more, but not after a cut.
-void RestartTracker::note_step_reopen(const std::string& path) {
-  if (const auto found = first_step_files_.find(path); found != first_step_files_.end()) {
-    StepFile& file = found->second;
-    if ((++file.reopen_count > 1 || file.version != state_.version) && !std::exchange(file.is_settled, true)) {
-      report_written_file(path);
-    }
+void RestartTracker::handle_step_erasure(const ObservedFile& file) {
+  if (step_deleted_paths_.erase(file.path) > 0) {
+    state_.add_event(FileEventKind::kDamaged, file.path);
+  } else if (!step_outputs_.has_changed(file.path) && has_earlier_records(file)) {
+    keep_earlier_records(file);
+    mark_recreated(file.path);
   }
 }
 
@@ -185,20 +184,20 @@ bool RestartTracker::was_continuable(const std::string& path) const {
   return observation_.is_resumed && std::ranges::binary_search(observation_.continued_files, hash_bytes(path));
 }
 
-bool RestartTracker::was_written(const std::string& path) const {
-  return was_continuable(path) || was_continuable(make_written_file_key(path));
-}
-
-void RestartTracker::report_written_file(const std::string& path) {
-  state_.add_event(FileEventKind::kContinuable, make_written_file_key(path));
+bool RestartTracker::has_records_of_several_steps(const std::string& path) const {
+  return was_continuable(path) || step_outputs_.was_extended(path);
 }
 
 bool RestartTracker::has_earlier_records(const ObservedFile& file) const {
-  return file.size > 0 && was_written(file.path);
+  return file.size > 0 && (was_continuable(file.path) || step_outputs_.had_records(file.path));
 }
 
 void RestartTracker::keep_earlier_records(const ObservedFile& file) {
   state_.add_event(FileEventKind::kDamaged, file.path);
+  if (std::error_code ignored; file.size > kMaxRepeatedCopySize && !has_records_of_several_steps(file.path) &&
+                               fs::exists(file.path + ".floe-1", ignored)) {
+    return;
+  }
   std::error_code error = std::make_error_code(std::errc::file_exists);
   for (uint64_t number = 1; error == std::errc::file_exists; ++number) {
     fs::copy_file(file.path, fmt::format("{}.floe-{}", file.path, number), error);
@@ -249,10 +248,11 @@ void RestartTracker::handle_write(const FileCall& call, const ObservedFile& file
     }
   }
   // No call shows the stores to a mapping.
-  if (const auto found = initial_files_.find(file.path); found != initial_files_.end() &&
-                                                         (state_.has_started || call.kind == FileCall::Kind::kMap) &&
-                                                         !std::exchange(found->second.is_reported_as_written, true)) {
-    report_written_file(file.path);
+  if (initial_files_.contains(file.path) && (state_.has_started || call.kind == FileCall::Kind::kMap)) {
+    step_outputs_.report_extension(file.path);
+  }
+  if (state_.has_started) {
+    step_outputs_.note_write(call, file, offset);
   }
   update_initial_file(file, offset, false);
 }
@@ -267,10 +267,13 @@ void RestartTracker::handle_resize(const FileCall& call, const ObservedFile& fil
     mark_recreated(file.path);
   }
   // A Fortran unit that a step opens at its default position truncates the file after its first record.
-  if (state_.has_started && call.size < file.size / 2 && has_earlier_records(file) &&
-      !initial_files_.contains(file.path) && rewound_paths_.insert(file.path).second) {
-    keep_earlier_records(file);
-    mark_recreated(file.path);
+  if (state_.has_started && !initial_files_.contains(file.path) &&
+      (call.size < file.size / 2 || call.size <= step_outputs_.get_overwritten_size(file.path))) {
+    if (!step_outputs_.owns_contents(file.path) && has_earlier_records(file)) {
+      keep_earlier_records(file);
+      mark_recreated(file.path);
+    }
+    step_outputs_.note_truncation(call, file);
   }
   if (call.size != file.size) {
     update_initial_file(file, call.size, call.size < file.size);
@@ -280,17 +283,29 @@ void RestartTracker::handle_resize(const FileCall& call, const ObservedFile& fil
 void RestartTracker::handle_removal(const ObservedFile& file) {
   note_removal(file);
   const bool was_opened = initial_files_.erase(file.path) > 0;
-  if (!state_.has_started) {
-    initial_files_[file.path].is_replaced = true;
-    if (has_earlier_records(file)) {
-      keep_earlier_records(file);
-    } else if (observation_.is_resumed && !was_opened && file.size > 0) {
-      state_.add_deleted_file(file.path);
+  if (state_.has_started) {
+    // Only the creation of another file at its path tells a loss from the deletion of an old output.
+    if (!step_outputs_.has_changed(file.path) && has_earlier_records(file)) {
+      if (step_deleted_paths_.size() < kMaxContinuablePathCount) {
+        step_deleted_paths_.insert(file.path);
+      } else {
+        state_.add_event(FileEventKind::kDamaged, file.path);
+      }
     }
+    return;
+  }
+  initial_files_[file.path].is_replaced = true;
+  // A copy makes `rm -r` fail, so the output of a single step is only named.
+  if (file.size > 0 && has_records_of_several_steps(file.path)) {
+    keep_earlier_records(file);
+  } else if (has_earlier_records(file)) {
+    state_.add_event(FileEventKind::kDamaged, file.path);
+  } else if (observation_.is_resumed && !was_opened && file.size > 0) {
+    state_.add_deleted_file(file.path);
   }
 }
 
-void RestartTracker::handle_rename(const ObservedFile& source, const ObservedFile& target) {
+void RestartTracker::handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target) {
   note_removal(source);
   auto initial = initial_files_.extract(source.path);
   const bool is_resuming = observation_.is_resumed && !state_.has_started;
@@ -298,6 +313,11 @@ void RestartTracker::handle_rename(const ObservedFile& source, const ObservedFil
   if (target.size > 0 &&
       ((initial && initial.mapped().has_lost_records) || (is_resuming && (!initial || has_earlier_records(target))))) {
     keep_earlier_records(target);
+  } else if (state_.has_started && (call.flags & RENAME_EXCHANGE) == 0) {
+    handle_step_erasure(target);
+  }
+  if (state_.has_started) {
+    step_outputs_.note_rename(call, source, target);
   }
   initial_files_.erase(target.path);
   if (initial && !state_.has_started) {

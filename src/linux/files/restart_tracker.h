@@ -5,6 +5,7 @@
 
 #include "base/file_descriptor.h"
 #include "linux/files/call_filter.h"
+#include "linux/files/step_output_tracker.h"
 #include "linux/files/task_file_state.h"
 
 namespace floe {
@@ -19,10 +20,11 @@ class RestartTracker {
   // Call each before the kernel runs the call.
   /// For an open for writing. Returns a descriptor if it replaces that call.
   FileDescriptor handle_open(const FileCall& call, const ObservedFile& file);
+  void handle_read_only_open(const FileCall& call);
   void handle_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
   void handle_resize(const FileCall& call, const ObservedFile& file);
   void handle_removal(const ObservedFile& file);
-  void handle_rename(const ObservedFile& source, const ObservedFile& target);
+  void handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target);
   /// Whether the write `call` of the start repeats lines that the file has, such as its header.
   bool match_repeated_lines(const FileCall& call, const ObservedFile& file);
   /// Whether the file exists only because the start has run in a trial.
@@ -37,7 +39,6 @@ class RestartTracker {
     /// How many of those the start has written again. It is `continued_size` once a write has differed.
     uint64_t repeated_size = 0;
     bool is_reported = false;
-    bool is_reported_as_written = false;
     /// The start has already written to it in a trial.
     bool has_trial_text = false;
     /// The records of an earlier process are no longer at this path.
@@ -48,29 +49,18 @@ class RestartTracker {
     bool is_rewound = false;
   };
 
-  /// A file that a step has created or truncated.
-  struct StepFile {
-    FileVersion version = 0;
-    uint32_t reopen_count = 0;
-    /// The next process may erase it without losing a record, or it has been reported.
-    bool is_settled = false;
-  };
-
   /// Handles an open before the first step. Returns a descriptor if it replaces that call.
   FileDescriptor handle_initial_open(const FileCall& call, const ObservedFile& file);
-  /// Whether the file is not empty, and `was_written`.
+  /// Whether the file is not empty, and has records of an earlier process.
   bool has_earlier_records(const ObservedFile& file) const;
   /// Whether the steps of an earlier process have appended to the file at `path`, after that process had truncated it.
   bool was_continuable(const std::string& path) const;
-  /// Whether it `was_continuable`, or an earlier process has reported it with `report_written_file`.
-  bool was_written(const std::string& path) const;
-  /// Makes later processes keep the file before they erase it. They do not continue it.
-  void report_written_file(const std::string& path);
-  void note_step_creation(const std::string& path);
-  void note_step_reopen(const std::string& path);
+  bool has_records_of_several_steps(const std::string& path) const;
   /// Names the file, whose records the call would erase, and copies it to PATH.floe-N.
   void keep_earlier_records(const ObservedFile& file);
   void handle_step_open(const FileCall& call, const ObservedFile& file);
+  /// Call it before a step empties or replaces the file.
+  void handle_step_erasure(const ObservedFile& file);
   void note_step_file(const std::string& path);
   void set_continuable(const std::string& path, bool is_continuable);
   /// Call it before the file is renamed or deleted.
@@ -81,15 +71,12 @@ class RestartTracker {
 
   const FileObservation& observation_;
   TaskFileState& state_;
+  StepOutputTracker step_outputs_{observation_, state_};
   std::map<std::string, InitialFile> initial_files_;
   /// The last files that steps have created or truncated.
   std::set<std::string> step_created_paths_;
-  /// The first ones, among which are those that a program creates once in each process.
-  std::map<std::string, StepFile> first_step_files_;
-  /// Those of `was_written` that this process has opened for writing.
-  std::set<std::string> reopened_paths_;
-  /// Those of them that a step has shortened to less than half.
-  std::set<std::string> rewound_paths_;
+  /// The files with earlier records that a step has deleted.
+  std::set<std::string> step_deleted_paths_;
 };
 
 }  // namespace floe

@@ -31,6 +31,11 @@ void TaskFileState::add_event(FileEventKind kind, std::string path) {
   has_events = true;
 }
 
+std::optional<uint64_t> TaskFileState::read_step_index() {
+  const std::scoped_lock lock(mutex);
+  return step_reader ? std::optional(step_reader()) : std::nullopt;
+}
+
 void TaskFileState::add_deleted_file(const std::string& path) {
   const std::scoped_lock lock(mutex);
   if (deleted_paths.size() < kMaxRememberedPathCount) {

@@ -4,9 +4,11 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "env/task_file_log.h"
@@ -43,6 +45,8 @@ struct TaskFileState {
 
   std::mutex mutex;  ///< Guards the members below.
   std::vector<FileEvent> events;
+  /// Empty for an MPI rank, whose task has one step for each save.
+  std::function<uint64_t()> step_reader;
   /// The files that the task truncated at its start, and that a new process could not continue.
   std::set<std::string> recreated_paths;
   /// Those that it opened at its start, or in a step in a way that keeps their contents.
@@ -64,6 +68,7 @@ struct TaskFileState {
   std::set<std::string> deleted_paths;
 
   void add_event(FileEventKind kind, std::string path = {});
+  std::optional<uint64_t> read_step_index();
   void add_deleted_file(const std::string& path);
   void forget_deleted_file(const std::string& path);
   /// Ends the start, and reports `deleted_paths` as damaged.

@@ -128,7 +128,9 @@ enum ChangeFlag : uint64_t {
   /// The path has become another name of an existing file. `digest` lacks that file if it is large.
   kHasLinked = 512,
   /// The file had other names, which a change through this one has affected too.
-  kHasChangedOtherNames = 1024
+  kHasChangedOtherNames = 1024,
+  /// A process has mapped the file for writing.
+  kWasMapped = 2048
 };
 
 /// The stored sum of the changes that a process has begun to make to a file.

@@ -135,6 +135,9 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   }
   void set_file_version(FileVersion version) override { files_->set_file_version(version); }
   void mark_started() override { files_->mark_started(); }
+  void set_step_reader(std::function<uint64_t()> read_step_index) override {
+    files_->set_step_reader(std::move(read_step_index));
+  }
   std::vector<FileEvent> take_file_events() override { return files_->take_events(); }
   OpenFiles list_open_files(const std::vector<std::string>& flushed_paths) const override {
     return files_->list_open_files(flushed_paths);
