@@ -115,6 +115,19 @@ def test_writer_reaches_only_one_other_node(is_leader_reached):
         assert json.loads(machines.run("--json", "freeze", "--alarm").stdout)["redundancy"] == 2
 
 
+@pytest.mark.parametrize("writer, reader", [(1, 5), (5, 1)])
+def test_two_nodes_with_one_link_each_reach_each_other(writer, reader):
+    relay_by_node = {1: 4, 5: 6}
+    with NamespacedMachines(NODE_COUNT) as machines:
+        start_cluster(machines, deadline="60s", checkpoint_interval="off")
+        run_client(machines, writer, "dirty", "--size=4MiB", "--count=1024")
+        for node, relay in relay_by_node.items():
+            hosts = [machines.get_host(peer) for peer in range(NODE_COUNT) if peer not in (node, relay)]
+            set_input_rules(machines, node, f"ip saddr {{ {', '.join(hosts)} }} drop")
+        time.sleep(15)  # The duration of the fault. The control lanes change to relays before the first page moves.
+        assert run_client(machines, reader, "verify")["versions"] == [1024]
+
+
 def test_writers_reach_only_the_former_and_the_present_leader():
     node_count, writer, second_writer = 20, 18, 19
     with NamespacedMachines(node_count) as machines:

@@ -22,6 +22,12 @@ constexpr Duration kDialWatchInterval = 500ms;
 
 }  // namespace
 
+std::vector<NodeId> RelayRoute::list_relays() const {
+  std::vector<NodeId> relays = later_relays;
+  relays.insert(relays.begin(), first_relay->id);
+  return relays;
+}
+
 Link::Link(LinkContext& context, LinkPeer& peer, Lane lane, asio::io_context& thread, Function<void(Packet)> receiver,
            RelayChooser choose_relay)
     : context_(context),
@@ -64,7 +70,7 @@ void Link::disconnect() {
   is_kept_open_ = false;
   is_connected_ = false;
   dial_.reset();
-  dial_by_relay_.clear();
+  dial_by_route_.clear();
   relay_time_.reset();
   tried_relays_.clear();
   backoff_timer_.cancel();
@@ -95,7 +101,7 @@ void Link::detach_if_at_other_address() {
   }
   if (std::exchange(is_connected_, false)) {
     dial_.reset();
-    dial_by_relay_.clear();
+    dial_by_route_.clear();
     run_on_channel([this] { channel_->detach(); });
     retry_now();
   }
@@ -117,7 +123,7 @@ bool Link::adopt(EstablishedConnection established) {
     dial_.reset();
   }
   if (candidate.is_dialed_by_lower_id || established.is_dialed) {
-    dial_by_relay_.clear();
+    dial_by_route_.clear();
   }
   relay_time_.reset();
   tried_relays_.clear();
@@ -225,17 +231,16 @@ void Link::dial_relay(const RelayRoute& route) {
   if (std::ranges::count(tried_relays_, relay.id) == 0) {
     tried_relays_.push_back(relay.id);
   }
-  const auto& relay_dial = dial_by_relay_[relay.id] = std::make_shared<LinkHandshake>(
+  std::vector<NodeId> nodes = route.list_relays();
+  const auto& relay_dial = dial_by_route_[nodes] = std::make_shared<LinkHandshake>(
       context_, [this, route](Result<EstablishedConnection> result) { handle_relay_result(route, std::move(result)); });
-  std::vector<NodeId> nodes = route.later_relays;
-  nodes.insert(nodes.begin(), relay.id);
   nodes.push_back(peer_.id);
   relay_dial->dial_route(nodes, lane_, relay.address);
 }
 
 void Link::handle_relay_result(RelayRoute route, Result<EstablishedConnection> result) {
   const NodeId relay = route.first_relay->id;
-  dial_by_relay_.erase(relay);
+  dial_by_route_.erase(route.list_relays());
   if (!result || !adopt(std::move(*result))) {
     return;
   }

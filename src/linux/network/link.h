@@ -32,6 +32,8 @@ struct LinkPeer {
 };
 
 struct RelayRoute {
+  std::vector<NodeId> list_relays() const;
+
   const LinkPeer* first_relay;
   std::vector<NodeId> later_relays;
 };
@@ -104,7 +106,7 @@ class Link final : private LinkChannel::Observer {
   ConnectionInfo latest_connection_;
   std::string connected_address_;  ///< The listening address in the peer's hello on `latest_connection_`.
   std::shared_ptr<LinkHandshake> dial_;
-  std::map<NodeId, std::shared_ptr<LinkHandshake>> dial_by_relay_;
+  std::map<std::vector<NodeId>, std::shared_ptr<LinkHandshake>> dial_by_route_;
   /// The relays that were dialed since the last connection.
   std::vector<NodeId> tried_relays_;
   /// Empty until a dial with waiting packets has begun since the last connection.

@@ -277,8 +277,14 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
         hint != NodeId::kNone && hint != context_.self && hint != target.id && !get_peer(hint).shared.address.empty()) {
       const bool has_tried_others = tried_relays.size() >= kRelayCountBeforeHint ||
                                     (relay != nullptr && std::ranges::count(tried_relays, relay->id) > 0);
-      return has_tried_others && std::ranges::count(tried_relays, hint) == 0 ? list_hinted_routes(target.id, hint)
-                                                                             : routes;
+      if (has_tried_others) {
+        // A hint that has failed is tried again, since it may have failed only as a first relay.
+        if (std::ranges::count(tried_relays, hint) == 0) {
+          routes.clear();
+        }
+        std::ranges::copy(list_hinted_routes(target.id, hint), std::back_inserter(routes));
+      }
+      return routes;
     }
     if (target.relay == NodeId::kNone) {
       const TimePoint now = context_.loop.now();
