@@ -99,6 +99,20 @@ def test_name_stays_with_its_group_until_a_cut_lacks_it(cluster, open_notebook):
     assert [(job["name"], job["group"]) for job in cluster.power_on()["jobs"]] == [("job", "b")]
 
 
+def test_region_is_created_after_another_group_has_deleted_the_newest(cluster, tmp_path):
+    cluster.create(1, checkpoint_interval="off")
+    for name in ("old", "new"):
+        (tmp_path / name).write_text(name)
+    cluster.run("import", "old", tmp_path / "old")
+    cluster.run("checkpoint")
+    cluster.run("delete", "old")
+    cluster.run("import", "new", tmp_path / "new", "--group", "other")
+    cluster.run("restore", "--group", "default")
+    for name in ("old", "new"):
+        cluster.run("export", name, tmp_path / f"exported_{name}")
+        assert (tmp_path / f"exported_{name}").read_text() == name
+
+
 def test_restore_of_a_group_leaves_the_others_running(cluster, open_notebook):
     cluster.create(3, **OPTIONS)
     start_bands(cluster, "ocean", "0,1,2")

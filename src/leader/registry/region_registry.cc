@@ -22,12 +22,19 @@ constexpr uint64_t kReservedCopyCount = 3;
 constexpr size_t kJobCountThreshold = 8;
 
 // Addresses are taken in rotation, with an unused chunk after each region, so that a stale or overrunning pointer
-// faults instead of reaching another region.
-Result<PageIndex> find_free_pages(const ClusterRecord& record, uint64_t size) {
+// faults instead of reaching another region. A restore of another group would bring its deleted regions back.
+Result<PageIndex> find_free_pages(const ClusterRecord& record, const std::string& group, uint64_t size) {
   const uint64_t page_count = get_region_chunks(0, size).count + kChunkPageCount;
   RegionMap regions;
   for (const auto& region : record.regions) {
     regions.emplace(region->first_page, region->size);
+  }
+  for (const std::string& other_group : list_groups(record)) {
+    for (const wire::DeletedRegion& region : get_group(record, other_group).deleted_regions) {
+      if (other_group != group) {
+        regions[region.first_page()] = std::max(regions[region.first_page()], region.size());
+      }
+    }
   }
   for (PageIndex candidate : {record.next_region_page, PageIndex{0}}) {
     for (const auto& [first_page, region_size] : regions) {
@@ -100,7 +107,7 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
                       request.name, format_size(request.size), format_size(static_cast<uint64_t>(extra_bytes)),
                       fmt::join(describe_extra_cuts(record), ", "));
   }
-  const Result<PageIndex> first_page = find_free_pages(record, request.size);
+  const Result<PageIndex> first_page = find_free_pages(record, request.group, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
   wire::RegionT region{.name = request.name,
                        .first_page = *first_page,
