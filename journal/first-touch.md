@@ -70,7 +70,11 @@ each write an eighth of every MiB, takes about 0.3 s longer: 2.5 s with the clus
 
 ## Open
 
-Such pieces of a shared array still take about six transfers each. A writer also takes zero pages one window at a time from a node that has read them.
+Such pieces of a shared array still take about six transfers each.
+
+A stream of writes to 64 MiB of zero pages that another writer had read took 215 round trips in the simulator, since it prefetched only claimed pages.
+It now prefetches after a fault that took ownership, and needs 115, against 36 for untouched pages. After a node that only reads, it needs 103, and needed 107.
+Each prefetch ends before the next begins, since a fault on a page that is already requested starts none.
 
 Where nodes write alternate pages, one that runs ahead claims the pages of the others, which then take three hops in place of
 two. That was not timed. The Promela model has no refused claim; the simulator's seeds reach it.

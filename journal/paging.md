@@ -80,7 +80,7 @@ A profile by time showed where the 12.5 lost core seconds of the first row went:
 
 New memory was cheap here. On machines whose host takes free pages back it cost 3 to 7 s a GB, which now only a first checkpoint pays.
 Images are bounded by `memory`: beyond it writers wait for the flush. That shortage no longer starts the writeback of half of the memory.
-Compressing images at once would nearly halve them, and is not built.
+[Compressing images at once](compressed-images.md) came later.
 
 Floors on the Xeon, in processor seconds a GB with 4 threads (`pread` is the copy of an image):
 

@@ -87,7 +87,7 @@ The power cuts killed every process and emptied the page caches, but dropped no 
 |---|---|---|
 | A freeze flushed the hosts' pages while it waited for their step. That stretched the step from 3.4 to 18 s, and wrote the time level that was about to be discarded: 3.25 GB a disk, where a checkpoint wrote 1.4. | Hosts do not flush early in the first tenth of the deadline. Rejected by reasoning: a deferral on all nodes, which delays plain clients' pages; and one by the predicted wait, which a slow first step inflates. | 1.2 GB a disk. The step still took 6.7 s, since one host was throttled. |
 | A sample of 0.8 s in a checkpoint lowered a node's rate to 44 MB/s, and its dirty limit below its working set. It then wrote back 150 MB/s, but its rate stayed, probably since its window was never full. Steps took 7 s, not 1.7. | A slowdown must last 3 s or until the writes end, and the throughput of 2 s is a lower bound. Waiting 3 s in every case failed an existing test, whose slow flush takes 2 s. | Unit tests only. With 2 TB no node was throttled, but the deadline was longer. |
-| During a rebuild the credit had half of the free space. On disks of the minimum size that throttled the job, its writeback filled the disks, and the rebuild stayed at 29%. The status advised a longer deadline. | The credit leaves a migration only the stored bytes, and the status names the space. | Not measured alone. The test's first version, with twice the data on disks half as fast, still saw the limits halve, for an unknown reason. |
+| During a rebuild the credit had half of the free space. On disks of the minimum size that throttled the job, its writeback filled the disks, and the rebuild stayed at 29%. The status advised a longer deadline. | The credit leaves a migration only the stored bytes, and the status names the space. | Not measured alone. The test's first version, with twice the data on disks half as fast, still saw the limits halve, for an unknown reason. That did not recur: they fall from 149 to 128 MB, which is the detached disk and the stored bytes. The test has that workload again. |
 | Open MPI could not start on machines that share no /dev/shm. | See [MPI jobs](mpi-jobs.md). | The twin ran on 15 machines. |
 | One machine flushed only 18 to 40 MB/s, so the dirty bound rightly throttled it, and with it the job. | None. The bound counts on neither discards nor compression, so it asked for 8 times the real need. | |
 
