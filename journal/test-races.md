@@ -27,3 +27,26 @@ These keep a race, since the time is what they assert, or the margin is wide. Th
 | `test_broken_link_of_the_leader_delays_a_freeze_by_at_most_7_seconds` | 7.5 s | 5.86 to 6.04 s (25 runs), nearly all of it timers |
 | `test_ocean_is_bit_identical_after_balancing` | A task moves before step 1,400. Later steps get more competitors. | Step 167 to 230 (6 runs) |
 | `test_interrupted_restart_leaves_every_node_active` | The restarted nodes must miss a timeout of 50 ms. | The whole restart takes 0.72 to 0.96 s (4 runs). |
+
+## The files test_[a-l]*.py, the bindings, MPI, the campaign and ctest
+
+Some of the tests also ran with a pause of 1.5 to 4 s after each command, which stands for a fast machine. The 110 ctest cases with real time, sockets, threads
+or etcd passed 40 times each, and `ServesOnlyWithMajority` and ten others 150 times more, without sanitizers. One intermittent failure was the product's: [W655](bugs/W655-skipped-signal-mask-filter.md).
+
+| Test | What raced | What synchronizes now |
+|---|---|---|
+| The jobs of tests/test_failures.py, `test_job_survives_pause_resume_and_restore`, the campaign's `rollback` | The job's 2 or 3 s, against checkpoints and faults | A `StepGate` until the last fault |
+| `test_freeze_during_a_long_step` and two more of its file | The region exists before any task is in its step. | They wait for the step's first write. |
+| Three freezes that interrupt a step | The flush had the last 0.8 or 1 s of the deadline. | It has 2 s. |
+| `test_no_node_exceeds_its_limit` | A limit can rise and fall between two statuses. | A sample reads the counts, a status and the disks in that order, and has the highest limit so far. |
+| `test_only_cold_pages_are_written_back` | Stripes that avoid slow disks have more parity. | It counts the hot and the cold pages on the disks. |
+| `test_reader_misses_no_output_of_steps_that_are_repeated` | A sleep of 2 s, against the stop of the reader | The step lasts until the restore. |
+| Two tests of tests/test_core_binding.py | A sleep of 1 s, against the start of the other tasks | Each task waits until all have printed. |
+| `test_sigterm_to_a_machine_keeps_the_output_of_a_wrapped_task` | A sleep of 0.1 s, against the signals to the other process groups | The task waits for a file. |
+| `test_only_the_last_process_of_a_task_is_done` | The pause, against the start of the moved task | It waits for two steps. |
+| `test_incomplete_save_never_counts` | The signal, against the trap of rank 0 | It waits for both ranks. |
+| `test_detach_does_not_hide_an_old_disk` | It copied the disk of a running node. | The node is paused. |
+| The callers of `list_processes` | `floe tasks` omits the process ids of a node that needs over 0.5 s. | It waits for every id. |
+
+`test_backup_outlasts_the_expiry_of_its_cut` keeps a race: its commands take 0.3 to 0.4 s, and the backup 7 to 12 s (3 runs).
+The ocean job of `test_detach_under_load` is not gated, so it may end before the detaches.

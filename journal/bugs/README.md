@@ -260,6 +260,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W581](W581-backup-restored-twice.md) | A second restore of one backup repeated records, and named no file | fixed |
 | [W583](W583-backup-lacks-a-file.md) | A backup completed although one of its files had been deleted | fixed |
 | [W590](W590-disconnected-task-changes-mapped-file.md) | A disconnected task changed a mapped file after a rollback | fixed |
+| [W655](W655-skipped-signal-mask-filter.md) | On a loaded machine, a thread could block the fence signal and read stale pages | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |

@@ -51,6 +51,10 @@ bool is_signal_blocked(const std::filesystem::path& thread_directory, int signal
          (mask >> (signal_number - 1)) % 2 == 1;
 }
 
+bool is_io_uring_thread(const std::filesystem::path& thread_directory) {
+  return read_status_value(thread_directory, "Name:").starts_with("iou-");
+}
+
 std::string get_call_file_path(pid_t thread_id) { return "/proc/self/task/" + std::to_string(thread_id) + "/syscall"; }
 
 std::optional<BlockedCall> read_blocked_call(pid_t thread_id) {

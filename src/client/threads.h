@@ -19,6 +19,9 @@ Result<std::map<pid_t, std::filesystem::path>> list_own_threads();
 /// False if the thread has exited.
 bool is_signal_blocked(const std::filesystem::path& thread_directory, int signal_number);
 
+/// Such a thread blocks every signal, and runs no code of the program.
+bool is_io_uring_thread(const std::filesystem::path& thread_directory);
+
 struct BlockedCall {
   SystemCall call;  ///< With its first 4 arguments.
   uintptr_t return_address = 0;

@@ -27,6 +27,12 @@ def test_an_invalid_call_is_refused(cluster, program, launcher, case):
     assert cluster.start_client(0, *launcher, program, case).wait(timeout=20) == 0
 
 
+def test_a_thread_that_starts_late_does_not_let_another_block_the_fence_signal(cluster, program, launcher):
+    cluster.create(1)
+    command = [*launcher, "env", "HAS_DELAYED_THREAD=1", program, "block_fence_signal"]
+    assert cluster.start_client(0, *command).wait(timeout=60) == 0
+
+
 def test_an_inline_vectored_read_is_mediated(cluster, program, launcher):
     cluster.create(1)
     assert cluster.start_client(0, *launcher, program, "read_vector_inline").wait(timeout=20) == 0

@@ -132,25 +132,33 @@ Result<> keep_trap_signal_unblocked() {
   return result;
 }
 
-/// The same, also for the threads that block SIGSYS already. Returns false if one still blocks it.
-Result<bool> unblock_trap_signal_in_all_threads() {
+/// Where it is enough that each thread has the signal pending.
+constexpr Duration kShortUnblockTimeout = 20ms;
+/// Where a filter depends on the result. A new thread blocks every signal until the scheduler has run it.
+constexpr Duration kLongUnblockTimeout = 10s;
+
+/// The same, also for the threads that block SIGSYS already. Returns false if one still blocks it after `timeout`.
+Result<bool> unblock_trap_signal_in_all_threads(Duration timeout) {
   FLOE_RETURN_IF_ERROR(keep_trap_signal_unblocked());
-  // A thread can pass its mask to a new one before it has handled the signal. The threads of io_uring handle none.
-  constexpr int kMaxRoundCount = 20;
-  bool is_blocked_anywhere = true;
-  for (int round = 0; is_blocked_anywhere && round < kMaxRoundCount; ++round) {
+  // A thread can pass its mask to a new one before it has handled the signal. The delay grows, since each round queues
+  // a signal.
+  for (Duration waited_time = 0s;;) {
     const auto threads = list_own_threads();
     FLOE_RETURN_IF_ERROR(threads);
-    is_blocked_anywhere = false;
+    bool is_blocked_anywhere = false;
     for (const auto& [thread_id, directory] : *threads) {
-      if (is_signal_blocked(directory, SIGSYS)) {
+      if (is_signal_blocked(directory, SIGSYS) && !is_io_uring_thread(directory)) {
         send_wakeup_signal(thread_id, SIGSYS);
         is_blocked_anywhere = true;
       }
     }
-    std::this_thread::sleep_for(is_blocked_anywhere ? 1ms : 0ms);
+    if (!is_blocked_anywhere || waited_time >= timeout) {
+      return !is_blocked_anywhere;
+    }
+    const Duration delay = std::clamp<Duration>(waited_time / 4, 1ms, 200ms);
+    std::this_thread::sleep_for(delay);
+    waited_time += delay;
   }
-  return !is_blocked_anywhere;
 }
 
 int set_action_without_trap_signal(int signal_number, const struct sigaction* action, struct sigaction* previous) {
@@ -258,7 +266,7 @@ bool must_trap_futexes(const ProgramTraits& traits) {
 
 Result<> update_futex_trap(TrapState& state) {
   if (!state.are_futexes_trapped && must_trap_futexes(state.traits)) {
-    FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_all_threads());
+    FLOE_RETURN_IF_ERROR(unblock_trap_signal_in_all_threads(kShortUnblockTimeout));
     if (!install_required_filters(state.c_library_segments, TrappedCalls::kFutex)) {
       return make_system_error("cannot install the seccomp filter for this program's process-shared locks");
     }
@@ -326,7 +334,8 @@ Result<> trap_inline_calls() {
     return make_system_error("cannot install the seccomp filter that checks this program's inline system calls");
   }
   if (search.has_unsafe_calls) {
-    const Result<bool> is_unblocked = unblock_trap_signal_in_all_threads();
+    const Result<bool> is_unblocked = unblock_trap_signal_in_all_threads(
+        search.signal_mask_segments.empty() ? kShortUnblockTimeout : kLongUnblockTimeout);
     FLOE_RETURN_IF_ERROR(is_unblocked);
     if (!install_filters(search.vectored_read_segments, TrappedCalls::kVectoredRead)) {
       return make_system_error("cannot install the seccomp filter that checks this program's vectored reads");

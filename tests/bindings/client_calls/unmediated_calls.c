@@ -68,6 +68,24 @@ static void block_fence_signal(void) {
   EXPECT((blocked_mask >> 32 & 1) == 0 && (blocked_mask >> (SIGUSR1 - 1) & 1) == 1);
 }
 
+/* Blocks every signal for 0.5 s, as a new thread does until the scheduler runs it. */
+static void* block_signals_temporarily(void* barrier) {
+  const uint64_t mask = UINT64_MAX;
+  EXPECT(call_inline(SYS_rt_sigprocmask, SIG_BLOCK, (long)&mask, 0, sizeof(mask)) == 0);
+  pthread_barrier_wait(barrier);
+  usleep(500000);
+  EXPECT(call_inline(SYS_rt_sigprocmask, SIG_UNBLOCK, (long)&mask, 0, sizeof(mask)) == 0);
+  return NULL;
+}
+
+static void start_delayed_thread(void) {
+  static pthread_barrier_t barrier;
+  pthread_t thread;
+  EXPECT(pthread_barrier_init(&barrier, NULL, 2) == 0 &&
+         pthread_create(&thread, NULL, block_signals_temporarily, &barrier) == 0);
+  pthread_barrier_wait(&barrier);
+}
+
 static void run_child(void) {
   const char* path = getenv("CHILD_PROGRAM");
   EXPECT(path != NULL && execl(path, path, NULL) == 0);
@@ -201,6 +219,9 @@ int main(int argument_count, char** arguments) {
   if (argument_count == 1) { /* It has the filters of run_own_program, and no client. */
     block_fence_signal();
     return EXIT_SUCCESS;
+  }
+  if (getenv("HAS_DELAYED_THREAD") != NULL) {
+    start_delayed_thread();
   }
   floe_region region;
   EXPECT(argument_count == 2 && floe_connect(NULL, &client) == FLOE_OK &&
