@@ -21,6 +21,7 @@ class Poller {
   /// The same, but 0 for a task that is bound to some cores, since the load of the others does not affect it.
   static double read_task_load();
 
+  void expect_short_waits() { policy_.expect_short_waits(); }
   /// A task has ended a round, and the next one begins.
   void record_round_start() { policy_.record_round_start(std::chrono::steady_clock::now()); }
   void record_bulk_transfer() { policy_.record_bulk_transfer(std::chrono::steady_clock::now()); }

@@ -20,6 +20,8 @@ class PollingPolicy {
   PollingPolicy(Duration max_mean_wait, Duration max_poll_time, std::function<double()> read_core_load)
       : max_mean_wait_(max_mean_wait), max_poll_time_(max_poll_time), read_core_load_(std::move(read_core_load)) {}
 
+  /// Polls from the next wait on, until waits have been long. Otherwise that takes about 45 short waits.
+  void expect_short_waits() { mean_wait_ = {}; }
   void record_round_start(TimePoint now) { round_start_time_ = now; }
   /// The short waits of a bulk transfer are no reason to poll: it needs the cores, and not a low latency.
   void record_bulk_transfer(TimePoint now) { bulk_transfer_time_ = now; }

@@ -38,6 +38,12 @@ TEST_F(PollingPolicyTest, PollsForABoundedTimeAfterShortWaits) {
   EXPECT_EQ(run_wait(1s), 4ms);
 }
 
+TEST_F(PollingPolicyTest, PollsInTheFirstWaitIfShortWaitsAreExpected) {
+  policy_.expect_short_waits();
+  EXPECT_EQ(run_wait(1s), 4ms);
+  EXPECT_EQ(run_wait(1s), 0s);
+}
+
 TEST_F(PollingPolicyTest, PollsOnlyForRoundsDuringABulkTransfer) {
   run_short_waits();
   policy_.record_bulk_transfer(now_);

@@ -142,6 +142,9 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   const size_t core_count = count_node_cores(task_.client->connection->get_socket());
   shares_core_ = core_count < reply.layout->local_tasks.size();
   has_own_core_ = !shares_core_ && ipc::Poller::read_task_load() == 0;
+  if (has_own_core_) {
+    poller_.expect_short_waits();
+  }
   // The kernel moves no computing task to a core on which another polls.
   must_sleep_ = shares_core_ && core_count > 1;
   synchronizer_.emplace(*std::move(memory), task_.task_index, reply);
