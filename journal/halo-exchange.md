@@ -94,6 +94,58 @@ After these changes, as medians and ranges of the ratios of 3 alternating runs, 
 The release before them had 0.93 (0.91 to 0.93) for the first cell on the Xeon, at 35 steps/s where it now has 73. So most of the difference from the EPYC's 0.79 is
 the machine's, and the kernel's gain is both twins'.
 
+## The profile on an idle EPYC
+
+The machine is a virtual Zen 3 (family 25), with 8 nodes of one core. One program's speed varies by up to a factor of 2 between runs, in Floe more than in MPI.
+The guest cannot see why; the host's placement of the virtual cores is the suspect. So a gain under 10% shows in a profile, but not in a rate.
+
+| Share of 8 cores in `perf`, one run each: Floe; MPI | floe-ocean, with its initialization | `layers-unaligned` | `substeps` |
+|---|---|---|---|
+| The kernel | 55; 64 | 53; 66 | 54; 62 |
+| Asleep | 9.5; 0 | 11; 0 | 11; 0 |
+| AES-GCM | 3.3; 0 | 6.5; 0 | 6.3; 0 |
+| Packing | 3.8; 5.6 | 4.8; 5.3 | 3.0; 3.3 |
+| Nodes and etcd, which were also up, and idle, during MPI's run | 5.2; 1.4 | 2.6; 1.4 | 2.5; 2.2 |
+
+The kernel took as many samples in the space as in `malloc`'s memory, within 5%, so page size and first touch are not the gap.
+The tasks slept because a new `PollingPolicy` assumes long waits, and needed 45 waits of over 2 ms to learn otherwise.
+
+The rates are medians and ranges in steps/s, of 5 to 10 alternating runs. `wide` and `narrow` are the layered model with 2 rows a task, and so nearly only exchanges:
+of 864 KB and of 12 KB with each of two peers.
+
+| Change | Gain alone | Kept |
+|---|---|---|
+| A task with its own core polls from its first wait | Asleep: 14% to 0 in `layers-unaligned`, 2% to 0 in floe-ocean. With the next row: 68 (58 to 89) to 76 (73 to 91), and 80 (71 to 98) to 84 (73 to 101). None in `substeps`. | Yes |
+| A poll that copies bytes does not count as preempted | A wrong guess at the cause: still 12% asleep. It may matter for halos of many MB, which were not timed. | No |
+| Polling for 50 ms, whatever the mean wait | Over both rows above: 76 to 77, and 84 (73 to 101) to 93 (71 to 103). The profiles are equal. | No: a job with long waits would spin in each. |
+| floe-ocean declares its neighbours, and has no barrier | 92 (81 to 101) to 92 (76 to 104). At 2 degrees and 15 levels, 416 (374 to 445) to 465 (462 to 486), where MPI has 520. | No: a mid-step cut would interrupt a `--restartable` job. |
+| Records of 60 or 252 KiB, not 64 | `wide`: 264 to 268 and 270 | No |
+| A ring of 2 MiB | `wide`: 264 to 281, but MPI went from 432 to 466 in that series | No |
+| `poll` before `recvmsg`, which takes the socket's lock | `narrow`: 131 to 134, and 180 to 181. `allreduce`: 20,190 to 18,600. | No |
+| `pause` between polls | `narrow`: 131 to 134 | No |
+| Prefetching 8 or 24 strided pieces ahead | Packing, over the kernel's samples: 6.1% to 5.9% and 5.6% | No |
+
+Afterwards, from `speed.py` and `exchange.py`. A ratio is that of the medians. The ocean had 7 and 5 runs, and the others 5 and 3.
+
+| Case | 8 nodes: Floe; MPI | Ratio | 2 nodes: Floe; MPI | Ratio | Target |
+|---|---|---|---|---|---|
+| floe-ocean | 69 (57 to 89); 74 (70 to 92) | 0.94 | 80 (74 to 89); 86 (71 to 93) | 0.93 | 0.9 |
+| `layers-unaligned` | 77 (56 to 79); 80 (65 to 87) | 0.96 | 62 (42 to 76); 68 (47 to 76) | 0.92 | 0.9 |
+| `substeps` | 28 (28 to 30); 33 (30 to 36) | **0.85** | 37 (26 to 40); 32 (32 to 34) | 1.15 | 0.9 |
+| `sums` | 32 (23 to 35); 39 (27 to 41) | **0.83** | 28 (27 to 34); 30 (30 to 33) | 0.91 | 0.9 |
+| `jacobi` | 154 (135 to 214); 177 (160 to 233) | **0.87** | 159 (126 to 171); 154 (142 to 188) | 1.03 | 0.95 |
+| `jacobi-small` | 4,504 (3,792 to 5,849); 6,707 (5,166 to 6,964) | **0.67** | 5,844 (5,650 to 6,431); 5,931 (5,885 to 6,079) | 0.99 | 0.95 |
+
+Other series on 8 nodes, with variants that did not sleep either, gave 0.82 to 0.93 for floe-ocean, 0.89 to 0.91 for `layers-unaligned` and 0.73 for `substeps`.
+So floe-ocean is at about 0.9, and not reliably above it. What stands in the way:
+
+- **The cipher.** libipsec-mb 1.3 uses VAES for GCM only with AVX-512. Here it runs its `avx_gen4` code, at about 3.3 GB/s by the profile. That is 15 of the 16 us by
+  which an exchange of `narrow` is slower than MPI's 60, and 1.0 of the 1.5 ms for `wide`.
+- **floe-ocean's barrier.** From the last task's end of a step to the last start of the next takes 340 to 400 us of 9 to 12 ms, and 250 to 280 us of 2.2 ms at 2 degrees.
+  With all tasks as neighbours it took 90 to 120 us. A barrier over channels needs a home that stops a job by a step limit, and still knows that a mid-step cut is within one step. It was not built.
+- **The signal between neighbours** takes 25 us of the 160 of a step of `jacobi-small`. With one exchange in a step, it also makes a task wait for its neighbours' neighbours.
+- **No spare core.** On the Xeon, during floe-ocean, a node took 1.1% of its task's core, the job's home 2.8%, and each of 5 etcd members 1.5 to 2.4%.
+
 ## Cycles
 
 A task that has waited 700 ms for a peer's call publishes a label (`sync/cycle_detector`), which travels with the progress that a stall already fetches. A detector
