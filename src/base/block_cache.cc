@@ -44,17 +44,41 @@ BlockCache& BlockCache::get_instance() {
   return *instance;
 }
 
+void BlockCache::set_total_size_limit(size_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  total_size_limit_ = byte_count;
+}
+
+std::span<std::byte> BlockCache::take_cached_block(FreeList& list, size_t size) {
+  std::byte* const block = list.blocks.back();
+  list.blocks.pop_back();
+  list.idle_count = std::min(list.idle_count, list.blocks.size());
+  cached_size_ -= size;
+  ASAN_UNPOISON_MEMORY_REGION(block, size);
+  return {block, size};
+}
+
+// The largest blocks need the fewest system calls.
+void BlockCache::evict_blocks(size_t byte_count) {
+  const size_t target_size = cached_size_ - std::min(cached_size_, byte_count);
+  for (auto entry = free_lists_by_size_.rbegin(); entry != free_lists_by_size_.rend(); ++entry) {
+    while (cached_size_ > target_size && !entry->second.blocks.empty()) {
+      unmap_bytes(take_cached_block(entry->second, entry->first));
+    }
+  }
+}
+
 std::span<std::byte> BlockCache::allocate_block(size_t size) {
   const size_t granularity = std::bit_floor(size) / kSizeClassesPerDoubling;
   size = divide_rounding_up(size, granularity) * granularity;
   const std::scoped_lock lock(mutex_);
+  used_size_ += size;
   if (FreeList& list = free_lists_by_size_[size]; !list.blocks.empty()) {
-    std::byte* const block = list.blocks.back();
-    list.blocks.pop_back();
-    list.idle_count = std::min(list.idle_count, list.blocks.size());
-    cached_size_ -= size;
-    ASAN_UNPOISON_MEMORY_REGION(block, size);
-    return {block, size};
+    return take_cached_block(list, size);
+  }
+  // Otherwise the total would be the sum of the peaks of all size classes.
+  if (used_size_ + cached_size_ > total_size_limit_) {
+    evict_blocks(size);
   }
   if (size > kMaxSharedBlockSize) {
     return map_huge_pages(size);
@@ -66,12 +90,15 @@ std::span<std::byte> BlockCache::allocate_block(size_t size) {
 }
 
 void BlockCache::free_block(std::span<std::byte> block) {
-  if (const std::scoped_lock lock(mutex_); cached_size_ + block.size() <= cached_size_limit_) {
+  std::unique_lock lock(mutex_);
+  used_size_ -= block.size();
+  if (cached_size_ + block.size() <= cached_size_limit_) {
     ASAN_POISON_MEMORY_REGION(block.data(), block.size());
     cached_size_ += block.size();
     free_lists_by_size_[block.size()].blocks.push_back(block.data());
     return;
   }
+  lock.unlock();
   unmap_bytes(block);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <mutex>
 #include <span>
@@ -21,6 +22,8 @@ class BlockCache {
 
   explicit BlockCache(size_t cached_size_limit) : cached_size_limit_(cached_size_limit) {}
 
+  /// Once the used and the cached blocks total `byte_count`, a new block replaces cached ones of other sizes.
+  void set_total_size_limit(size_t byte_count);
   /// Returns at least `size` bytes, and under an eighth more. `size` is at least kMinBlockSize.
   std::span<std::byte> allocate_block(size_t size);
   void free_block(std::span<std::byte> block);
@@ -34,10 +37,16 @@ class BlockCache {
     size_t idle_count = 0;  ///< Of the first blocks, which have been free since `release_idle_blocks`.
   };
 
+  /// These require a lock on `mutex_`. `list` is not empty, and its blocks have `size` bytes.
+  std::span<std::byte> take_cached_block(FreeList& list, size_t size);
+  void evict_blocks(size_t byte_count);
+
   const size_t cached_size_limit_;
   std::mutex mutex_;  // Guards the members below.
   std::map<size_t, FreeList> free_lists_by_size_;
   size_t cached_size_ = 0;
+  size_t used_size_ = 0;
+  size_t total_size_limit_ = SIZE_MAX;
   /// The part of the newest mapping that no block has used.
   std::span<std::byte> remainder_;
 };

@@ -51,5 +51,29 @@ TEST(BlockCacheTest, KeepsOnlyRecentlyUsedBlocksUpToItsLimit) {
   EXPECT_EQ(cache.get_cached_size(), 0);
 }
 
+TEST(BlockCacheTest, SizeClassesShareTheTotalSizeLimit) {
+  constexpr size_t kTotalSizeLimit = 16 * kBlockSize;
+  BlockCache cache(SIZE_MAX);
+  cache.set_total_size_limit(kTotalSizeLimit);
+  const auto allocate_and_free_blocks = [&cache](size_t block_size, size_t total_size) {
+    std::vector<std::span<std::byte>> blocks(total_size / block_size);
+    std::ranges::generate(blocks, [&] { return cache.allocate_block(block_size); });
+    for (const std::span<std::byte> block : blocks) {
+      block.front() = block.back() = std::byte{1};
+      cache.free_block(block);
+    }
+  };
+  allocate_and_free_blocks(kBlockSize, kTotalSizeLimit / 2);
+  for (const size_t block_size : {2 * kBlockSize, 4 * kBlockSize, kBlockSize}) {
+    allocate_and_free_blocks(block_size, kTotalSizeLimit / 2);
+    EXPECT_EQ(cache.get_cached_size(), kTotalSizeLimit);
+  }
+  allocate_and_free_blocks(8 * kBlockSize, 2 * kTotalSizeLimit);
+  EXPECT_EQ(cache.get_cached_size(), 2 * kTotalSizeLimit);  // The blocks in use at one time stay reusable.
+  cache.release_idle_blocks();
+  cache.release_idle_blocks();
+  EXPECT_EQ(cache.get_cached_size(), 0);
+}
+
 }  // namespace
 }  // namespace floe

@@ -142,6 +142,7 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   EventLoop loop;
   loop.enable_wakeup_priority();
   loop.set_polling_enabled(configuration.is_polling_enabled);
+  BlockCache::get_instance().set_total_size_limit(options.memory_limit);
   Timer trim_timer(loop);
   trim_heap_periodically(trim_timer);
   std::random_device entropy;
