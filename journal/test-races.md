@@ -46,7 +46,7 @@ or etcd passed 40 times each, and `ServesOnlyWithMajority` and ten others 150 ti
 | `test_only_the_last_process_of_a_task_is_done` | The pause, against the start of the moved task | It waits for two steps. |
 | `test_incomplete_save_never_counts` | The signal, against the trap of rank 0 | It waits for both ranks. |
 | `test_detach_does_not_hide_an_old_disk` | It copied the disk of a running node. | The node is paused. |
+| `test_detach_under_load` | The ocean job could end before the detaches, and the test then passed without moving it. | A `StepGate` at half of the steps |
 | The callers of `list_processes` | `floe tasks` omits the process ids of a node that needs over 0.5 s. | It waits for every id. |
 
-`test_backup_outlasts_the_expiry_of_its_cut` keeps a race: its commands take 0.3 to 0.4 s, and the backup 7 to 12 s (3 runs).
-The ocean job of `test_detach_under_load` is not gated, so it may end before the detaches.
+`test_backup_outlasts_the_expiry_of_its_cut` keeps a race: its commands take 0.3 to 0.4 s, and the backup 7 to 12 s (3 runs). A lower disk rate would slow both.

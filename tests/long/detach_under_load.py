@@ -20,6 +20,7 @@ from campaign import Recording, check_history, load_history  # noqa: E402
 from harness import LocalCluster, get_program  # noqa: E402
 from harness.cluster import Json  # noqa: E402
 from harness.processes import Argument  # noqa: E402
+from harness.step_gate import StepGate  # noqa: E402
 from harness.workload import run_workload, start_workload  # noqa: E402
 
 DATA_DIRECTORY = Path("/usr/share/ferret-vis/data")
@@ -45,14 +46,17 @@ def parse_digest(output: str) -> str:
     return next(word for word in output.split() if word.startswith("sha256="))
 
 
-def start_ocean(cluster: LocalCluster, arguments: argparse.Namespace, *options: Argument) -> None:
-    command = make_ocean_command(cluster, arguments, "ocean.nc")
+def start_ocean(cluster: LocalCluster, arguments: argparse.Namespace, *options: Argument) -> StepGate:
+    gate = StepGate(cluster.directory, arguments.steps // 2)
+    command = [*gate.command_prefix, *make_ocean_command(cluster, arguments, "ocean.nc")]
     cluster.run("run", "--name=ocean", "--tasks", arguments.tasks, "--background", *options, "--", *command)
     cluster.wait_for_step("ocean", 2)
+    return gate
 
 
-def check_ocean(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def check_ocean(cluster: LocalCluster, arguments: argparse.Namespace, gate: StepGate) -> None:
     log_message(f"floe-ocean is at step {cluster.get_job('ocean')['step_index']} of {arguments.steps}")
+    gate.open()
     command = [*make_ocean_command(cluster, arguments, "reference.nc"), "--reference"]
     reference = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=True)
     cluster.run("wait", "ocean")
@@ -89,7 +93,7 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
     run_workload(cluster, staying[0], "open", size=len(leaving) * page_count * 4096)
     write_ranges("fill")
     hosts = leaving[::max(1, 2 * len(leaving) // arguments.tasks)] + staying[: arguments.tasks // 2]
-    start_ocean(cluster, arguments, "--on", ",".join(map(str, sorted(hosts))))
+    gate = start_ocean(cluster, arguments, "--on", ",".join(map(str, sorted(hosts))))
     recording.start_recorders(leaving[::3] + staying[:6], operation_rate=200)
     recording.wait_for_progress(leaving + staying)
     cut = recording.save_cut("checkpoint")["cut"]
@@ -115,7 +119,7 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
     recording.wait_for_progress(staying + leaving)
     assert recording.scan_registers(staying[0])
     recording.kill_recorders(staying + leaving)
-    check_ocean(cluster, arguments)
+    check_ocean(cluster, arguments, gate)
 
     assert recording.save_cut("freeze")["result"] == "completed"
     for part in ranges:
@@ -128,7 +132,7 @@ def run_waves(cluster: LocalCluster, recording: Recording, arguments: argparse.N
 
 
 def run_replacement(cluster: LocalCluster, recording: Recording, arguments: argparse.Namespace) -> None:
-    start_ocean(cluster, arguments)
+    gate = start_ocean(cluster, arguments)
     recording.start_recorders([0], operation_rate=200)
     for node in range(arguments.nodes):
         assert "error" not in recording.join_nodes([arguments.nodes + node])
@@ -139,7 +143,7 @@ def run_replacement(cluster: LocalCluster, recording: Recording, arguments: argp
     recording.wait_for_progress([arguments.nodes])
     assert recording.scan_registers(arguments.nodes)
     recording.kill_recorders(range(2 * arguments.nodes))
-    check_ocean(cluster, arguments)
+    check_ocean(cluster, arguments, gate)
     assert not (violations := check_history(load_history(cluster.directory / "history"))), violations
 
 
