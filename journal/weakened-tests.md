@@ -12,7 +12,41 @@
 At a protected alarm a disk breaks only with three controllers and 9 s to spare. The hung disk of a sole controller can need 35 s
 ([L220](bugs/L220-sole-controller-hangs-in-a-change.md)).
 
-## Changes to existing tests since 2f594e2b
+## Changes to existing tests since 8b3ca928
+
+The verdicts are model-labelled. A model that had written none of the changes read the difference between 8b3ca928 and 6214382d, for each
+test, oracle and simulator model that lost or changed a line. No file in models/ changed.
+
+These are weaker:
+
+| Test | Change | What is no longer checked |
+|---|---|---|
+| `test_no_node_exceeds_its_limit` | It compares a sample with the highest limit so far, and reads the disks after a status ([races](test-races.md)). The highest ratio of 15 runs is still 0.88 to 1.00. | A write beyond a lowered limit, by a count that does not ask Floe. No status shows a limit that rises and falls between two reports, so a stricter comparison races. The test still requires `dirty_overrun_bytes` to be 0, and the simulator's `check_dirty_bound` compares Floe's count with the present limit. |
+| `test_tasks_that_replace_one_file_at_once_have_each_rename_logged`, `test_unprivileged_node_observes_files_unless_setuid_is_allowed` | They wait for the second step before their checkpoint (0d0a7d23). | That nothing is named after a cut at step 1, which they reached only by chance. The fix of [L542](bugs/L542-start-erases-records.md) names that file on purpose, as `test_file_that_a_step_of_each_process_erases_is_named` requires. Their assertions are unchanged. |
+| `test_only_cold_pages_are_written_back` | It no longer bounds the size of the files, and turns compression off. | A cold page that is written twice. It now requires every cold page and no hot page on the disks. With two slow disks of six, the cold pages alone take 2.5 times their size. |
+| Four tests of freezes that interrupt a step | Their deadline is 10 s, not 4 or 5 s. | A flush in the last second. They assert the outcome, not the time. |
+| `test_death_of_the_host_of_a_finished_task_defeats_no_freeze` | It waits for the task's end with the default timeout, not 10 s. | That delay, which nothing promises |
+| `test_a_flapping_supply_causes_one_freeze_and_an_operators_freeze_never_thaws` | It uses a mock server. | Flapping through NUT's driver. Other tests use that driver. |
+| `wait_for_thaws` (b2a935e3) | Its timeout grew by the deadline. | A thaw that is late by less than that. The freeze before it may use its whole deadline. |
+
+The other changes are stricter, only add a wait or a gate, or follow a change of the right answer:
+
+| Test | Why it is as strict |
+|---|---|
+| The jobs behind a `StepGate` | No assertion is removed, and the faults now always hit a running job. A job that has reached its gate writes only for cuts and moves. |
+| `test_freeze_during_a_long_step` and three similar tests | The step writes forever where it slept, so the freeze always finds it running. |
+| `test_only_the_necessary_tasks_move_after_a_join_a_detach_and_a_crash` and `TaskPlacementTest` | Only MPI ranks must still be contiguous, with the former expected values. The other tests require the same counts, and now also which tasks move. |
+| `LoadBalancerTest` | It compares with the better of two optima. |
+| `SmallMigrationDoesNotHalveTheDirtyLimits` has twice the pages and half the disk rate (6c18a2bd). | The migration must outlast its 3 s. The bound is unchanged, and the migration needs more room. The commit gives no reason. |
+| The expected failure of L542 passes. | It also requires the copies, after 0, 100 and 2,100 other files. |
+| `RingJob` waits for the lease before its exit writes a file. | A real `write` waits for it too. A store to a mapping does not, which is [W590](bugs/W590-disconnected-task-changes-mapped-file.md). |
+| The simulator's relays use a node's hint for the leader. | So does `list_hinted_routes`. |
+| `MpiJob::check_output` and tests/mpi/conftest.py | A notice no longer excuses a repeated or missing line. |
+| `OnlyFastDisksGetTheLongestStripes` is deleted (e42fad30). | That commit removes the longer stripes. |
+| `test_pages_are_intact_after_each_pass_and_a_restore_undoes_the_later_ones` | It checks the first pass after the checkpoint again. |
+| `kScriptedProbes` has two more entries. | Both probes are new, and each has a scripted test. |
+
+## Changes to existing tests from 2f594e2b to 8b3ca928
 
 The verdicts are model-labelled. A model that had written none of the changes read the difference between 2f594e2b and 8b3ca928 (79 commits), for each
 test, oracle, simulator draw and probe list that lost or changed a line. It ran none of them. No file in models/ changed.
@@ -194,5 +228,3 @@ The other changes are stricter, move code, or follow a fix that changed the righ
 | `ThawEndsAndALaterRestoreIsNotAffected` loses its nodes after the restore has begun (L360). | Its assertions are unchanged. The former scenario is a new test, which requires a refusal that discards nothing. |
 | `FormationOfALargeClusterIsSealedBeyondOneRack` shares its body with a second case (L320). | It counts only participants' seals, against the same bound. |
 | Two tests of Btrfs quotas use 64 MiB for 32, and fill 280 MiB for 200 (L330). | etcd's share of the quota fell, so more must fit, and a shortage begins later. |
-| `test_no_node_exceeds_its_limit` compares a sample with the highest limit so far, and reads the disks after a status ([races](test-races.md)). | A limit can rise and fall between two statuses, which failed it once. The highest ratio of 15 runs is still 0.88 to 1.00. Only the node's own `dirty_overrun_bytes` now shows a write beyond a lowered limit. |
-| `test_only_cold_pages_are_written_back` no longer bounds the size of the files. | It requires every cold page and no hot page on the disks. With two slow disks of six, the cold pages alone take 2.5 times their size. |
