@@ -12,7 +12,40 @@ No single machine holds 2 TB, and on one machine all nodes share the processors,
 4. With 2 TB again: does the restore reach full speed sooner once only the lost tasks move, and does the job also run with the
    default deadline and a periodic checkpoint?
 
-## The run with 2 TB
+## The second run with 2 TB
+
+The job, the sampling and the columns are those of [the first run](#the-first-run-with-2-tb). The code is 6214382d, on 330 such machines with 116 MB/s disks and a
+checkpoint every minute. It ran once, through a periodic checkpoint, an alarm, a power cut, two destroyed machines, **one** power-on and two further checkpoints.
+Its digest equals the first run's in the 50 of 64 digits that were captured. The power cut dropped no unsynced write.
+
+**With the default deadline of 4 minutes the job was throttled,** and reached only its second time step in 150 s. The median machine could flush all of its 6.4 GB in time.
+But up to nine at a time were named as throttled by their link, whose tunnel runs on their own cores, and the lowest limit was 1.7 GB. As rates fell, the predicted freeze rose to 382 s.
+No alarm was raised in that state. The table is from a new start, with a deadline of 15 minutes for the dirty bound and 4 for the alarm.
+
+| Phase | Time, s | Limit, s | 50%; 90%; last, s | Cores: task; node; other; idle | MB/s a machine: sent; disk | Tasks: running; wait for a page; wait for other tasks |
+|---|---|---|---|---|---|---|
+| Initialization | 28.3 | 6.5 | All at its end | 9; 17; 12; 62% | 12; 0 | 16; 19; 64% |
+| First time step | 25.3 | 4.0 | 5.9; 6.8; 15.2 for the frames | 4; 69; 17; 10% | 2; 0 | 8; 83; 7% |
+| A later step | 3.9 to 5.5; median 4.8 | 1.47 | Compute: median 1.4; slowest 1% 2.2; last 4.2 | 30; 4; 5; 62% | 7; 9 | 33; 0; 66% |
+| Periodic checkpoint, which cost the job about 26 s | 28.9 | 9.1, for 348 GB | 13.6; 15.0; 28.6 | 8; 30; 35; 27% | 76; 70 | 19; 25; 53% |
+| **Alarm to safe** | **20.0** | **8.0,** for 307 GB | 11.9; 13.7; 19.2 | 2; 18; 23; 57% | 70; 77 | 2; 0; 98% |
+| Power-on until `running` | 58.4 | 30, the node timeout | | | | |
+| The reload | 45.0 | 6.4 | 18.9; 29.6; 43.5 | 6; 50; 20; 24% | 35; 33 | 20; 63; 3% |
+| The first step, with the reload | **246** | 7.9 | 68; 86; 229, until 95% of the waits for pages | 3; 13; 7; 77%, over the whole step | 6; 11 | 9; 12; 73% |
+| The next step, with a checkpoint of 28 s | 67 | 9.1 | 11.4; 15.5; 28.0 for the checkpoint | 4; 34; 28; 34% in it | 66; 65 | 18; 50; 23% |
+
+`floe status` took 0.10 s, and 1.17 s at worst in 228 calls. Later steps took 4.2 to 5.5 s again, so full speed returned 314 s after `running`.
+
+- **Only the 6 lost tasks moved, but the restore was no faster than the first run's 218 s.** So the 867 moves had been the wrong guess for its length.
+- Half of the machines waited for pages for 68 s, although their frames were resident after 19 s. Nodes 240 and 299, which had 46 and 48% of their time stolen, went on for
+  minutes with almost no traffic. Each of their page faults costs two switches between threads. See [the first step after a restore](first-step-after-a-restore.md).
+- In the checkpoint and the alarm, 90% of the machines had finished within 1.7 times the limit. The rest is a tail of 5 to 14 s. Its last machines are holders that still received
+  stripes, probably from starved writers; that was not traced.
+- [Compressed images](compressed-images.md) did not make the checkpoint cheaper.
+
+What stands in the way is the slowest of 330 machines. Every step, cut and dirty limit waits for it, and Floe moves no task away from a host while each task has a core.
+
+## The first run with 2 TB
 
 `floe run --tasks 950 --restartable -- floe-ocean --relief etopo5.cdf --levels 32 --refine 11 --steps 16`, a region of 2.04 TB. It ran once
 without faults, and once through a requested checkpoint, an alarm, a power cut, two destroyed machines and three power-ons. **Both printed
@@ -67,7 +100,7 @@ better than a developed one: with no compression and no discard, the alarm's lim
 3. Each host has a contiguous block of tasks, and the free cores were on the last hosts. So nearly every task moved, and each node's preload was wasted.
    Now [only the tasks of lost hosts move](load-balancing.md#moving-few-tasks).
 
-`floe mpirun` could not start the model's MPI twin on more than 128 hosts. That is fixed, but the ratio to MPI on separate machines is still not measured.
+`floe mpirun` could not start the model's MPI twin on more than 128 hosts. That is fixed, but has not run on so many.
 
 The power cuts killed every process and emptied the page caches, but dropped no unsynced write. No periodic checkpoint fell within the job.
 
@@ -104,3 +137,6 @@ frames at 400 MB/s, not 73. The rest is the cost of their fresh memory.
 | A checkpoint of 85 GB, with steps of 1.4 s | It took 14 s, and stalled one step for 13 s. On healthy machines the tasks waited for copies of their pages for 6 s, and on one with stolen time for 12 s. |
 | A machine is destroyed under that job | From the node timeout until full speed 52 s: 3 for the rollback, 10 for the reload, and 37 for the first step, in which moved tasks waited for pages. |
 | 10 power losses of all machines, each of which dropped the unsynced writes | One followed a freeze, and restored all 18,122 acknowledged writes. One fell among plain writes, and restored an exact prefix of them. Eight fell at random among checkpoints every 3 s, and each restored the last completed one. A job that ran through at least three of those printed the digest of an uninterrupted run. |
+
+At c7f27d0c, 16 other machines had steps of 2.5 s, and three had a quarter or more of their time stolen. Three checkpoints took 12.8 to 14.3 s, and cost about 9 to 13 s each.
+After a machine's death only its 4 tasks moved, but the first step ended 59 s after the node timeout. The three starved machines each received 2 GB meanwhile, probably for the rebuild.
