@@ -19,7 +19,6 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Task files | At a load average of over 200, two cases of `test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records` saw a freeze name a second file. Probably that file's sync was too slow. |
 | Groups | An alarm once failed instead of becoming partial, when a task's host died 1.5 s after a join. 14 further runs did not repeat it. It may be K7. |
 | MPI | An MPICH job was still stalled 75 s after a link had been broken for 100 s, probably by TCP's backoff. |
-| Laptops | A receive into a read-only region raises SIGSEGV, as a store does, although floe.h promises `FLOE_INVALID_ARGUMENT` for calls. |
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. It was [probably no hang](halos-in-place.md#the-floor-and-the-second-round): 443 smaller runs had none. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |

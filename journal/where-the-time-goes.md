@@ -43,7 +43,7 @@ No alarm was raised in that state. The table is from a new start, with a deadlin
   stripes, probably from starved writers; that was not traced.
 - [Compressed images](compressed-images.md) did not make the checkpoint cheaper.
 
-What stands in the way is the slowest of 330 machines. Every step, cut and dirty limit waits for it, and Floe moves no task away from a host while each task has a core.
+What stands in the way is the slowest of 330 machines. Every step, cut and dirty limit waits for it. In so short a job the balancer moved no task to the 40 free cores.
 
 ## The first run with 2 TB
 

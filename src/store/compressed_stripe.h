@@ -1,5 +1,5 @@
-// The contents of a compressed stripe: a table of units, and then the units. docs/internals/store.md specifies the
-// format. The functions are for any thread.
+// The contents of a compressed stripe: a table of units, and then the units. docs/internals/formats.md specifies
+// the format. The functions are for any thread.
 #pragma once
 
 #include <optional>

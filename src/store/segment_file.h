@@ -1,4 +1,4 @@
-// The files of a holder. docs/internals/store.md specifies the format.
+// The files of a holder. docs/internals/formats.md specifies the format.
 //
 // A segment is an append-only sequence of batches: a header that lists fragments, then their blocks. A closed segment
 // also has an index file, which repeats all its headers.
