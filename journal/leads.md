@@ -20,6 +20,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Groups | An alarm once failed instead of becoming partial, when a task's host died 1.5 s after a join. 14 further runs did not repeat it. It may be K7. |
 | MPI | An MPICH job was still stalled 75 s after a link had been broken for 100 s, probably by TCP's backoff. |
 | Speed | One of three runs of the two-dimensional floe-ocean in `bench/speed.py` exceeded a timeout of 25 s on an idle machine. It was [probably no hang](halos-in-place.md#the-floor-and-the-second-round): 443 smaller runs had none. |
+| Commands | A checkpoint that timed out while it flushed twice reported `cut: null`, although its cut had begun. |
 | Laptops | With two mains nodes, a laptop's detach took twice a freeze's time, and did not complete with 12 s of runtime. |
 | Placement | By a search over plans, a join from 39 to 40 or from 55 to 56 nodes without rack names moves about two thirds of the fragments. On 24 overloaded nodes with slow disks, the redundancy stayed 1 for over 75 s after two restarts. |
 | Commands | `floe verify` failed under frequent checkpoints, because its cut expired. Five later runs passed. While a thaw reads its cut, its progress line says that a node is unreachable. A node once got SIGKILL during `floe up` under a Btrfs quota. An evicted job of the last cut is listed until the next cut. |
