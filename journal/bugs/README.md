@@ -383,6 +383,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H610](H610-returned-pages-change-group.md) | A node's loss rolled back a group that nobody had changed | partly fixed |
 | [H611](H611-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had slowed down | fixed |
 | [H660](H660-two-nodes-with-one-link.md) | Two nodes that each had one link did not reach each other | partly fixed |
+| [H661](H661-stall-lowers-dirty-limits.md) | One stalled batch kept every dirty limit low | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |

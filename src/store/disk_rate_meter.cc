@@ -36,6 +36,11 @@ constexpr double kMinSampleSeconds = 0.005;
 constexpr size_t kMaxSampleCount = 9;
 /// Two samples below this fraction of the median show a slowdown. Any others are noise.
 constexpr double kSlowdownFraction = 0.75;
+/// A sample longer than this is a stall, if at least kMinRecoverySampleCount follow it and its rate is below
+/// kStallRateFraction of each.
+constexpr double kMinStallSeconds = 2 * kMaxBatchSeconds;
+constexpr ptrdiff_t kMinRecoverySampleCount = 2;
+constexpr double kStallRateFraction = 0.5;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
@@ -162,6 +167,16 @@ void DiskRateMeter::add_batches(const Sample& batches) {
 
 double DiskRateMeter::compute_median_rate() const {
   std::vector<Sample> samples = samples_;
+  // One stall would outweigh all other samples until its eviction, which the lowered rate delays. Only the longest
+  // sample is excluded, so repeated stalls keep the rate low.
+  const auto longest = std::ranges::max_element(samples, {}, &Sample::seconds);
+  const auto is_much_faster = [&](const Sample& sample) {
+    return longest->get_rate() < kStallRateFraction * sample.get_rate();
+  };
+  if (longest->seconds > kMinStallSeconds && samples.end() - (longest + 1) >= kMinRecoverySampleCount &&
+      std::all_of(longest + 1, samples.end(), is_much_faster)) {
+    samples.erase(longest);
+  }
   std::ranges::sort(samples, {}, &Sample::get_rate);
   double remaining_seconds = 0;
   for (const Sample& sample : samples) {
