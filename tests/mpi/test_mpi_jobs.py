@@ -256,6 +256,15 @@ def test_detach_waits_for_a_valid_save(cluster, ring, hosts):
     ring.finish()
 
 
+def test_step_rate_of_a_stuck_job_decays(cluster, ring):
+    cluster.create(2, checkpoint_interval="off")
+    ring.start(rank_count=2, rank_bytes=4096)
+    ring.wait_for_progress()
+    cluster.run("checkpoint")
+    ring.set_file("hold")
+    wait_until(lambda: 0 < (cluster.get_job("ring")["steps_per_second"] or 0) < 1, "steps_per_second is below 1")
+
+
 def test_freeze_does_not_wait_for_a_restart(cluster, ring):
     cluster.create(3, checkpoint_interval="off")
     ring.start()

@@ -446,7 +446,10 @@ wire::JobSummaryT Job::get_summary() const {
   if (!record_.saves) {
     placer_.add_speed(summary);
   } else if (!runtime_.is_stopped) {
-    summary.steps_per_second = rank_step_rate_;
+    // The rate of a job that is stuck falls towards 0.
+    constexpr Duration kMaxRankReportDelay = 1s;
+    const double step_seconds = to_seconds(clock_.now() - progress_time_ - kMaxRankReportDelay);
+    summary.steps_per_second = step_seconds > 0 ? std::min(rank_step_rate_, 1 / step_seconds) : rank_step_rate_;
   }
   summary.seconds_since_step = to_seconds(clock_.now() - progress_time_);
   if (is_awaiting_pages_) {
