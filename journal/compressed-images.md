@@ -12,6 +12,8 @@ Those take new memory, which these machines supply at 140 to 360 MB/s a thread. 
 After the first 32 MiB, a stripe of images is copied into a reused block, compressed with the fast effort, and moved into an arena. Its other frames are
 released, and the store later writes those blocks unchanged. At most 128 MiB wait for the codec, and 8 stripes stay raw after one that did not compress.
 
+The first version did so with any `memory`, and the next section measures it. Now it happens [only if memory is short](#only-if-memory-is-short).
+
 ## Results
 
 `ocean_checkpoint.py --tasks 3 --directory /dev/shm`: 3.8 GB, with the tasks and their node on 3 cores, and two checkpoints of 8 to 9.5 s in each run.
@@ -39,6 +41,26 @@ So its ratio rises to 0.56 to 0.76, partly since the checkpoint is shorter.
 
 The arenas were suspected of having raised that ratio from 0.14 to 0.26. The first two rows show no difference, but the noise is larger than that one:
 two runs of one build gave 0.02 and 0.37, because the script compared all passes with a single reference pass. It now takes the median of 7. The older commit was not timed.
+
+## Only if memory is short
+
+With ample memory on an idle EPYC, compression raised the loss of `paging.py` from 0.41 and 0.34 s to 0.60 s, and its ratio from 0.26 and 0.34 to 0.74 and 0.78.
+`ocean_checkpoint.py` lost 0.25 with and without it. On 16 machines no gain was visible: a checkpoint of 13 to 14 s still cost 9 to 12 s.
+
+So a node compresses images only if its other frames, and a raw image of every captured page that is not yet durable, would exceed 7/8 of `memory`.
+That is known at the first image, and compression does not change it. Otherwise the images stay raw, and do not affect the choice of effort.
+
+On 8 cores of the Xeon, whose other cores were busy. The rule was not timed on an idle machine.
+
+| Case | Images are compressed | Duration, s | Loss, s | Loss over the duration |
+|---|---|---|---|---|
+| `paging.py`, `memory` 3 times the state; four checkpoints each, alternated | Always | 1.1 to 1.9 | 0.84 to 1.24 | 0.55 to 0.75 |
+| | If memory is short | 2.5 to 3.0 | 0.94 to 1.35 | 0.38 to 0.51 |
+| `ocean_checkpoint.py --tasks 3 --memory 4900`, 1.35 times; two each | Always | 8.9, 8.1 | 3.07, 2.62 | 0.35, 0.32 |
+| | If memory is short | 8.9, 8.5 | 3.77, 0.29 | 0.42, 0.03 |
+
+`paging.py` has the duration of raw images again. **Here its ratio fell only because the checkpoint is longer: the loss in seconds did not fall.**
+The ocean model's node still compresses: its peak was 1,407 MB, against 1,366. Its two losses are noisy, since their reference steps took 1.31 and 1.64 s.
 
 ## What failed, or was not built
 

@@ -48,7 +48,7 @@ constexpr uint64_t get_high_watermark(uint64_t credit_count) {
 ///
 /// An *image* is the copy of a captured page that is made before the page changes or leaves. Images take frames and
 /// disk space, but no credit until they enter a batch: a freeze abandons the capture first, which frees them.
-/// Images that wait behind many others are compressed at once, and then take only the frames of their blocks.
+/// If frames are short, images that wait behind many others are compressed, and take only the frames of their blocks.
 ///
 /// writeback_capture.cc has the members that concern captures and images.
 class Writeback : public AsyncScope {

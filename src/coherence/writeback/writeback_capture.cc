@@ -164,7 +164,11 @@ Writeback::ImageStripe Writeback::create_image_stripe() {
   if (!capture.allocator && capture.remaining_count * kPageSize >= kMinArenaCaptureSize) {
     capture.allocator = std::make_shared<ArenaAllocator>();
   }
-  const bool is_compressed = capture.image_count >= pages_.mapping.get_slice_page_count() &&
+  // Compression delays the writers, so it needs a shortage of frames. This is their use if every captured page that is
+  // not yet durable had a raw image, which neither new images nor their compression change.
+  const uint64_t max_frame_count = pages_.frames.get_used() - image_frame_count_ + capture.remaining_count;
+  const bool is_memory_short = max_frame_count > pages_.frames.get_limit() - pages_.frames.get_limit() / 8;
+  const bool is_compressed = is_memory_short && capture.image_count >= pages_.mapping.get_slice_page_count() &&
                              capture.raw_stripe_count == 0 && compressing_image_count_ < kMaxCompressingImageCount;
   capture.raw_stripe_count -= capture.raw_stripe_count > 0 ? 1 : 0;
   const size_t size = store_.get_stripe_capacity() * kPageSize;

@@ -211,12 +211,13 @@ TEST_F(WritebackTest, AbandonedCaptureFreesItsUnsentImages) {
   EXPECT_EQ(pages_.dirty.get_used(), 800);
 }
 
-/// The first slice of images, which is 82 stripes, stays raw.
+/// The raw images would take all frames. The first slice of them, which is 82 stripes, stays raw.
 class ImageCompressionTest : public WritebackTest {
  protected:
   static constexpr uint64_t kPageCount = 120 * kStripePageCount;
 
   ImageCompressionTest() {
+    pages_.frames.set_limit(kPageCount);
     set_credit(4 * kPageCount, 4 * kPageCount);
     write_pages(kPageCount);
   }
@@ -239,6 +240,26 @@ TEST_F(ImageCompressionTest, WaitingImagesTakeOnlyTheFramesOfTheirBlocks) {
   scheduler_.run_for(1min);
   EXPECT_EQ(pages.take_result()->stored_page_count, kPageCount);
   EXPECT_EQ(pages_.frames.get_used(), 0);
+}
+
+TEST_F(ImageCompressionTest, AmpleMemoryCompressesNoImage) {
+  pages_.frames.set_limit(kPageCount * 5 / 2);
+  pages_.frames.charge(kPageCount);
+  Future<FlushedPages> pages = capture_all_pages();
+  rewrite_pages(100us);
+  scheduler_.run_for(1min);
+  EXPECT_EQ(store_.compression_count, 0);
+  EXPECT_EQ(pages.take_result()->stored_page_count, kPageCount);
+  EXPECT_EQ(pages_.frames.get_used(), kPageCount);
+}
+
+TEST_F(ImageCompressionTest, CompressionStartsBeforeTheFramesRunOut) {
+  pages_.frames.set_limit(kPageCount * 17 / 8);
+  pages_.frames.charge(kPageCount);
+  capture_all_pages().detach();
+  rewrite_pages(100us);
+  scheduler_.run_for(1min);
+  EXPECT_GT(store_.compression_count, 30);
 }
 
 TEST_F(ImageCompressionTest, CompressionThatOutlastsItsCaptureReleasesNoFrames) {
