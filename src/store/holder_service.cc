@@ -149,13 +149,16 @@ Future<HolderService::ReadReply> HolderService::serve_read(NodeId reader, wire::
   } else {
     read = std::make_shared<Read>();
     read->start_time = clock.now();
-    read_fragment(reader, request).then([read](Result<ReadReply> result) {
+    auto ended = std::make_shared<Condition>();
+    read->ended = ended;
+    read_fragment(reader, request).then([read, ended = std::move(ended)](Result<ReadReply> result) {
       read->result = std::move(result);
-      read->ended.notify_all();
+      ended->notify_all();
     });
   }
   if (!read->result) {
-    co_await with_timeout(clock, read->ended.wait(), kMaxReplyDelay).as_result();
+    Future<> end = read->ended.lock()->wait();
+    co_await with_timeout(clock, std::move(end), kMaxReplyDelay).as_result();
   }
   if (read->result) {
     co_return std::move(*read->result);

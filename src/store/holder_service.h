@@ -41,7 +41,8 @@ class HolderService : public AsyncScope {
   struct Read {
     TimePoint start_time;
     std::optional<Result<ReadReply>> result;
-    Condition ended;
+    /// Owned by the disk operation, since a waiter owns this object and would otherwise keep itself alive.
+    std::weak_ptr<Condition> ended;
   };
 
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;

@@ -25,6 +25,11 @@ bool is_within_capacity(const PlacementProblem& problem, const TaskPlacement& pl
   return true;
 }
 
+size_t count_hosted_tasks(const PlacementProblem& problem) {
+  return std::ranges::count_if(
+      problem.tasks, [&](const TaskLoad& task) { return problem.find_host(task.node) < problem.hosts.size(); });
+}
+
 }  // namespace
 
 std::vector<NodeId> select_destinations(const TaskPlacement& current, const PlacementConstraints& constraints) {
@@ -79,15 +84,14 @@ size_t count_moved_tasks(const PlacementProblem& problem, const TaskPlacement& p
 }
 
 TaskPlacement spread_tasks(const PlacementProblem& problem) {
-  const auto has_host = [&](const TaskLoad& task) { return problem.find_host(task.node) < problem.hosts.size(); };
-  return problem.must_be_contiguous || std::ranges::none_of(problem.tasks, has_host)
+  return problem.must_be_contiguous || count_hosted_tasks(problem) == 0
              ? spread_blocks(problem)
              : move_displaced_tasks(problem, compute_spread_limits(problem));
 }
 
 TaskPlacement balance_tasks(const PlacementProblem& problem) {
   TaskPlacement blocks = balance_blocks(problem);
-  if (problem.must_be_contiguous) {
+  if (problem.must_be_contiguous || count_hosted_tasks(problem) < problem.tasks.size()) {
     return blocks;
   }
   TaskPlacement single_moves = move_excess_tasks(problem);
