@@ -728,3 +728,139 @@ In `detach`, a job stalls for 0.90 s (0.87 to 0.90): at most 1.15 times what the
 | Writers' stall at a stop point, ms/GiB | 10.0 (9.3 to 12.1) | 15 | 33.7 (33.5 to 36.8) |
 | Re-dirtying after a checkpoint, GB/s | 6.6 (6.0 to 6.8) | | 5.3 (5.3 to 5.4) |
 | Time that a continuous writer loses to a checkpoint, over its duration | 0.51 (0.27 to 0.51) | **0.2: missed** | 0.86 (0.64 to 0.90) |
+
+## The manual's figures at e5009f1a
+
+A figure that names no release is from a12fd087 or shortly before. `recovery.py` took 1.18 and 1.30 s from the restore until full speed, on the busy Xeon.
+
+### With `floe_exchange`
+
+The first row is `speed.py --cases ocean-3d ocean-3d-multicore`, and the others are `exchange.py --nodes 8 2 --cases CASE`.
+
+| Case | Floe; MPI on 8 nodes, steps/s | Ratio on 8 nodes | Ratio on 2 nodes of 4 tasks | Target |
+|---|---|---|---|---|
+| floe-ocean, 1 degree, 30 levels | 67; 90 | **0.73 (0.72 to 0.88): missed** | 0.90 (0.73 to 0.94) | 0.9 |
+| `layers-unaligned` | 41; 60 | **0.76 (0.69 to 0.76): missed** | 0.94 (0.88 to 0.96) | 0.9 |
+| `substeps`: 50 a step | 23; 27 | **0.87 (0.85 to 0.99): missed** | 0.95 (0.88 to 1.21) | 0.9 |
+| `sums`: the same with global sums | 18; 20 | **0.89 (0.83 to 0.95): missed** | 1.00 (0.93 to 1.02) | 0.9 |
+| `jacobi`: 4096 x 4096 | 125; 205 | **0.77 (0.61 to 0.83): missed** | 1.27 (0.93 to 1.42) | 0.95 |
+| `jacobi-small`: 1024 x 1024 | 3,720; 4,414 | **0.82 (0.75 to 0.93): missed** | **0.89 (0.73 to 1.10): missed** | 0.95 |
+| `layers`; busy Xeon | | 0.93 (0.82 to 0.98) | 1.08 (1.06 to 1.12) | 0.9 |
+| `allreduce` of one value; busy Xeon | | 1.04 (0.97 to 1.25) | 2.15 (1.96 to 2.16) | 1.0 |
+
+The ratios depend on the processor: on the busy Xeon, [floe-ocean reached 0.94 on 8 nodes](halo-exchange.md#the-first-profile). On one node there,
+beside shared-memory MPI, the target is 1.0: `substeps` reached 1.02, floe-ocean **0.98: missed**, and `jacobi-small` **0.97: missed**.
+
+### With halos in place
+
+`speed.py --scale 0.5 --cases CASE`, on 8 nodes unless stated.
+
+| Case | Floe; MPI, steps/s | Ratio | Target |
+|---|---|---|---|
+| `layers` | 19; 34 | **0.59 (0.53 to 0.60): missed** | 0.6 |
+| `substeps` | 14; 29 | 0.45 (0.42 to 0.55) | 0.45 |
+| `jacobi-small-confined` | 2,213; 5,991 | **0.37 (0.33 to 0.38): missed** | 0.55 |
+| `jacobi` under `taskset -c 0-7`; one run, since the series timed out in two | 140; 213 | **0.66: missed** | 0.9 |
+| `jacobi-confined`; busy Xeon | 161; 175 | 0.92 | 0.9 |
+| `layers-multicore`: 2 nodes; busy Xeon | 42; 50 | 0.84 | 0.6 |
+| The two-dimensional ocean, confined, with `--no-balance`; busy Xeon | 74; 88 | **0.84: missed** | 0.95 |
+| `jacobi-one-node`: 24 tasks, beside shared-memory MPI; bdbc94e | 14,210; 13,710 | 1.13 (1.04 to 1.14) | 1.0 |
+| `jacobi-unaligned`: 4001 x 4001; 66acf68 | 189; 227 | 0.83 | 0.8 |
+| `cg`; 66acf68 | 156; 207 | 0.75 | 0.7 |
+
+### Load balancing
+
+`balance.py`: 64 tasks on 8 cores, beside MPI's 8 equal bands. In the uneven cases, a quarter of the rows cost more.
+
+| Case | Speed over MPI's | Target |
+|---|---|---|
+| `uneven-3d`, 8 nodes, after the moves; busy Xeon | **1.80 (1.69 to 1.93): missed** | 2.0 |
+| The same on 2 nodes | **1.95 (1.89 to 2.06): missed** | 2.0 |
+| The same on 8 nodes, with 3 substeps in place of 25 | 2.35 (2.27 to 2.48) | 2.0 |
+| `uneven`: Jacobi, including the moves; 66acf68 | **1.44: missed** | 1.5 |
+| `slow-node`: a busy loop shares one core; 66acf68 | 3.7, or 1.6 if MPI lost only half of its speed | 1.5 |
+| `detach`: the stall over the link's time; 66acf68 | At most 1.15 | At most 1.5 |
+
+### Processor cost
+
+`freeze_cpu.py --dirty 8192`: incompressible pages on one of 12 nodes, with 32 cores and no rate limits. The CPU time is that of all nodes,
+and includes the copies of tmpfs. [The journal](data-path.md#passes-over-a-byte) has the profiles, and lower costs on ext4.
+
+| | Measured | Target |
+|---|---|---|
+| Freeze, GB/s | 4.04 (4.00 to 4.11) | |
+| The same with `--hot-cores 8` | 3.58 (3.50 to 3.72) | **4.5: missed** |
+| Freeze, CPU seconds a GB | 4.7 (4.6 to 4.8) | **2.0: missed** |
+| Reading back, GB/s | 1.58 (1.56 to 1.61) | **3: missed** |
+| Reading back, CPU seconds a GB | 4.6 (4.5 to 4.7) | **2.4: missed** |
+
+### Paging and checkpoints
+
+`paging.py` under `taskset -c 0-7`: 4 threads and 2 GiB. A loss is the writer's lost time over the checkpoint's duration.
+
+| | Measured | Target |
+|---|---|---|
+| Sequential first touch, over the rate of anonymous memory | 0.76 (0.67 to 0.76) | 0.6 |
+| The same in random order | 0.40 (0.39 to 0.45) | **0.6: missed** |
+| The same with a stride of 1,000 pages | 0.34 (0.33 to 0.35) | **0.6: missed** |
+| Writers' stall at a stop point, ms/GiB | 11.1 (10.9 to 11.9) | 15 |
+| Re-dirtying after a checkpoint, GB/s | 6.6 (5.8 to 7.0) | |
+| A continuous writer's loss in a first checkpoint | 0.26 (0.22 to 0.44) | **0.2: missed** |
+| The same in a later one | 0.34 (0.30 to 0.57) | **0.2: missed** |
+| `ocean_checkpoint.py`: floe-ocean's loss, with 3.8 GB; two runs on the busy Xeon | 0.21 to 0.25 | **0.2: missed** |
+| `rewriting_job.py --loss none`: the loss with 30 MB/s disks; 482395f | 0.05 (0.00 to 0.08) | 0.1 |
+
+### Remote memory
+
+`memory.py` on 4 nodes, release f58a96d. The rates fell below their target on a busy host.
+
+| Case | Measured | Target |
+|---|---|---|
+| Random read miss, p50 in us | 119 (97 to 139) | **35: missed** |
+| The same, p99 | 239 (187 to 263) | **150: missed** |
+| The floor: a bare userfaultfd fault and TLS round trip, p50 | 82 (67 to 94) | |
+| Sequential read, GB/s | 1.22 (1.19 to 1.31) | 1 |
+| `floe import`, GB/s | 1.34 (1.27 to 1.47) | 1 |
+| `floe export`, GB/s | 1.47 (1.37 to 1.50) | 1 |
+
+## From e5009f1a to 6214382d and 2481d0bb
+
+Two series of three alternating runs on a 32-core AMD EPYC virtual machine that ran nothing else, one case at a time. Cells are medians and ranges.
+The first series used the newer `paging.py` for both commits. Its second commit compressed a checkpoint's images with any `memory`.
+
+| | e5009f1a | 6214382d |
+|---|---|---|
+| `paging.py`, first checkpoint: duration, s | 1.59 (1.43 to 1.81) | 0.82 (0.80 to 0.84) |
+| The writer's loss, s | 0.41 (0.21 to 0.79) | 0.60 (0.51 to 0.62) |
+| Their ratio | 0.26 (0.15 to 0.44) | 0.74 (0.62 to 0.74) |
+| A later checkpoint: duration, s | 1.21 (1.02 to 1.33) | 0.77 (0.75 to 0.80) |
+| The writer's loss, s | 0.34 (0.05 to 0.51) | 0.60 (0.58 to 0.63) |
+| Their ratio | 0.34 (0.04 to 0.38) | 0.78 (0.77 to 0.78) |
+| `ocean_checkpoint.py`, six checkpoints: duration, s | 7.5 (7.3 to 7.6) | 7.7 (7.4 to 7.8) |
+| The model's loss, s | 1.87 (0.08 to 2.83) | 1.84 (1.54 to 2.33) |
+| Their ratio | 0.25 (0.01 to 0.39) | 0.25 (0.20 to 0.32) |
+| The node's peak memory, MB | 2,471 (2,468 to 2,506) | 2,016 (1,973 to 2,058) |
+| `recovery.py`: from the node timeout until full speed, s | 3.65 (1.77 to 3.77) | 3.68 (3.66 to 3.72) |
+| Of which the restore, s | 2.50 (0.57 to 2.57) | 2.54 (2.52 to 2.54) |
+
+The cause of the 2 s between the fastest restore and the other five was not examined. At 2481d0bb, four checkpoints of `ocean_checkpoint.py` had ratios of 0.16 to 0.24.
+
+In the second series every pair of ranges overlaps, so it shows no change. In the first run of 2481d0bb the virtual cores waited 57 s for the host's,
+against at most 7 s in the other five runs, and that run has its lowest freeze and read rates. One run of `uneven-3d` at e5009f1a exceeded a timeout of 40 s,
+where the others took 37 to 39 s, and left no time for `cg`.
+
+| Ratio to MPI, unless stated | e5009f1a | 2481d0bb |
+|---|---|---|
+| `layers`, in place | 0.60 (0.49 to 0.74) | 0.59 (0.44 to 0.62) |
+| `layers-multicore` | 0.79 (0.69 to 0.86) | 0.98 (0.83 to 0.99) |
+| `substeps` | 0.45 (0.43 to 0.55) | 0.42 (0.39 to 0.45) |
+| `jacobi-confined` | 0.91 (0.89 to 1.01) | 0.88 (0.69 to 0.91) |
+| `jacobi-small-confined` | 0.35 (0.32 to 0.35) | 0.32 (0.31 to 0.35) |
+| `jacobi-unaligned` | 0.74 (0.62 to 0.97) | 0.79 (0.72 to 0.83) |
+| `jacobi-one-node` | 1.12 (1.12 to 1.20) | 1.11 (1.10 to 1.15) |
+| `cg` | 0.43, 0.59 | 0.67 (0.54 to 0.70) |
+| `uneven-3d` | 1.90, 1.92 | 1.98 (1.74 to 2.03) |
+| `freeze_cpu.py --dirty 8192`: freeze, GB/s | 4.23 (3.86 to 4.33) | 3.95 (2.43 to 4.14) |
+| Reading back, GB/s | 1.55 (1.46 to 1.65) | 1.58 (1.19 to 1.74) |
+
+`memory.py` and `uneven` ran only at 2481d0bb. So it is not known whether the code or the machine lowered `floe import` from 1.34 to 0.76 GB/s, and `uneven` from 1.44 to 1.31.
