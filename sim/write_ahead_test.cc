@@ -44,6 +44,20 @@ class WriteAhead : public ScriptedCluster {
     const wire::DiscardMemoryRequestT request{.offset = first_page * kPageSize, .size = kPageCount * kPageSize};
     wait_for(cluster->call(connection, request));
   }
+  /// Saves the region with the value 7 in each page, cycles the power, and has node 1 preload its pages.
+  void restore_and_preload_region() {
+    count_faults(list_offsets(kPageCount), 7);
+    expect_completed(start_cut());
+    cycle_power();
+    wait_for(get_space(kNode1).preload_pages([] { return true; }));
+    ASSERT_TRUE(wait_until([&] { return get_space(kNode1).get_resident_count() == kPageCount; }));
+  }
+  /// Each row has 8 fields of 16 pages. Each field is a stream of its own, since it is not adjacent to an earlier end.
+  static std::vector<uint64_t> list_field_offsets() {
+    std::vector<uint64_t> offsets = list_offsets(kPageCount);
+    std::ranges::for_each(offsets, [](uint64_t& offset) { offset ^= 7 * 16; });
+    return offsets;
+  }
   uint64_t get_dirty_count() { return get_space(kNode1).get_dirty_budget().get_used(); }
 
   void expect_values(const std::vector<uint64_t>& offsets, uint64_t value) {
@@ -131,6 +145,36 @@ TEST_F(WriteAhead, SparseWritesToDiscardedPagesDirtyNoOthers) {
   const std::vector<uint64_t> offsets = list_offsets(kPageCount / 100, 100);
   count_faults(offsets, 8);
   EXPECT_EQ(get_probe_count("coherence.discarded_pages_restored"), 0);
+}
+
+TEST_F(WriteAhead, PreloadedPagesBecomeWritableInChunksForShortStreams) {
+  restore_and_preload_region();
+  const std::vector<uint64_t> offsets = list_field_offsets();
+  EXPECT_LT(count_faults(offsets, 8), kPageCount / 16);
+  EXPECT_EQ(get_dirty_count(), kPageCount);
+  expect_completed(start_cut());
+  cycle_power();
+  expect_values(offsets, 8);
+}
+
+TEST_F(WriteAhead, PreloadedPagesAreMappedInChunksForShortReadStreamsAndStayClean) {
+  restore_and_preload_region();
+  const ClientThread thread = make_thread(kNode1);
+  SimulatedMapping& mapping = cluster->get_machine(kNode1).mapping;
+  const uint64_t initial_count = mapping.get_fault_count();
+  for (const uint64_t offset : list_field_offsets()) {
+    ASSERT_EQ(wait_for(mapping.load(thread, (first_page + offset) * kPageSize)), 7);
+  }
+  EXPECT_LT(mapping.get_fault_count() - initial_count, kPageCount / 64);
+  EXPECT_EQ(get_dirty_count(), 0);
+}
+
+TEST_F(WriteAhead, SparseWritesToPreloadedPagesDirtyNoOthers) {
+  restore_and_preload_region();
+  std::vector<uint64_t> offsets = list_offsets(kPageCount);
+  std::erase_if(offsets, [](uint64_t offset) { return offset % kChunkPageCount >= 16; });
+  count_faults(offsets, 8);
+  EXPECT_LT(get_dirty_count(), offsets.size() * 9 / 8);
 }
 
 TEST_F(WriteAhead, ImagesThatFillTheMemoryCauseNoWritebackOfNewerPagesAndNoEviction) {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "coherence/prediction/claim_predictor.h"
 
 namespace floe {
 namespace {
@@ -22,6 +23,10 @@ constexpr uint32_t kChunkFaultCount = 8;
 constexpr uint64_t kLongRunPageCount = 64;
 /// The chunks on each side of a writer whose images are made ahead of it. They keep that many threads copying.
 constexpr uint64_t kPreparedChunkCount = 6;
+/// A stream of so many preloaded pages gets the rest of its chunk at its next fault.
+constexpr uint64_t kMinPreloadedStreamPageCount = 4;
+/// A writer also needs so many writable pages in the chunk, which bounds the pages that become dirty without a write.
+constexpr uint64_t kMinPreloadedWritablePageCount = kChunkPageCount / 8;
 
 // A thread that spins on a contended page looks like one that never got to run. The ruler sequence 1, 2, 1, 4, ...
 // keeps the mean hold short for the first, and eventually reaches a hold long enough for the second.
@@ -124,6 +129,8 @@ void FaultHandler::resolve_fault(Thread& thread, const PageFault& fault, PageRun
   if (thread.checkpoint_stall && (run.count >= kLongRunPageCount || thread.rapid_fault_count >= kChunkFaultCount)) {
     thread.rapid_fault_count = 0;
     mapped_run = restore_chunk_access(fault, run);
+  } else if (pages_.preloaded_pages.contains(fault.page)) {
+    mapped_run = map_preloaded_pages(thread, fault, run);
   }
   if (thread.is_taking_ownership && !thread.request->is_first_write) {
     barrier_predictor_.record_transfer(fault.client, run);
@@ -208,6 +215,37 @@ PageRun FaultHandler::restore_chunk_access(const PageFault& fault, PageRun run) 
   return {run.first, end - run.first};
 }
 
+// A restore loses the links of the RunPredictor, which takes 5 faults to learn those of 16 pages again.
+PageRun FaultHandler::map_preloaded_pages(const Thread& thread, const PageFault& fault, PageRun run) {
+  const bool is_write = fault.access == Access::kWrite;
+  const PageRun chunk = get_chunk_at_distance(fault.page, 0, access_.get_region(fault.page));
+  if (thread.predictor.get_stream_page_count() < kMinPreloadedStreamPageCount ||
+      (is_write && pages_.table.get_writable_pages().count(chunk) <
+                       std::min(kMinPreloadedWritablePageCount, pages_.mapping.get_slice_page_count()))) {
+    return run;
+  }
+  const auto is_mappable = [&](PageIndex page, const PageEntry& entry) {
+    return entry.storage == Storage::kClean && entry.is_owned() && entry.is_resident && entry.is_idle() &&
+           !run.contains(page) && pages_.preloaded_pages.contains(page) &&
+           (!is_write || extender_.is_ready(page, entry));
+  };
+  PageRun extended_run = run;
+  for (PageRun other_run : pages_.table.find_runs(chunk, is_mappable)) {
+    if (is_write) {
+      other_run = extender_.acquire_ready_pages(fault.client, other_run);
+    } else if (pages_.mapping.are_frames_busy(other_run)) {
+      continue;
+    }
+    if (other_run.count > 0) {
+      count_probe<"coherence.preloaded_pages_mapped">();
+      pages_.unused_pages.clear(other_run);
+      map_unfaulted_run(fault, other_run);
+      extended_run.count += other_run.first == extended_run.end() ? other_run.count : 0;
+    }
+  }
+  return extended_run;
+}
+
 void FaultHandler::map_run(const PageFault& fault, PageRun run) {
   barrier_predictor_.record_fault(fault.client, run, fault.access);  // Once it is woken, the task may end its phase.
   map_unfaulted_run(fault, run);
@@ -215,6 +253,9 @@ void FaultHandler::map_run(const PageFault& fault, PageRun run) {
 
 void FaultHandler::map_unfaulted_run(const PageFault& fault, PageRun run) {
   pages_.mapping.map(fault.client, run, fault.access);
+  if (fault.access == Access::kWrite) {
+    pages_.preloaded_pages.clear(run);
+  }
   cache_.record_use(run.first);
   working_sets_.record_fault(fault.client, run, fault.access);
   unused_page_mover_.record_use(fault.client, run, fault.access);

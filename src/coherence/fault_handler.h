@@ -61,6 +61,9 @@ class FaultHandler : public AsyncScope {
   void request_next_pages(Thread& thread, const PageFault& fault, PageRun run);
   /// Maps the dirty pages on both sides of `run`, within its chunk. Returns `run` extended by those after it.
   PageRun restore_chunk_access(const PageFault& fault, PageRun run);
+  /// Maps the other clean preloaded pages of the chunk of `run`, if `thread` seems to pass over all of them. Returns
+  /// `run` extended by those after it.
+  PageRun map_preloaded_pages(const Thread& thread, const PageFault& fault, PageRun run);
   void map_run(const PageFault& fault, PageRun run);
   /// The same without a record in the BarrierPredictor, for pages that the woken thread has yet to reach.
   void map_unfaulted_run(const PageFault& fault, PageRun run);

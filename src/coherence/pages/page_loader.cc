@@ -128,6 +128,11 @@ Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
     pages_.last_bulk_transfer_time = clock_.now();
     const PageRun slice = pages_.table.find_slice(rest, store_.get_stripe_capacity());
     rest = {slice.end(), rest.count - slice.count};
+    pages_.table.for_each_run(slice, [this](PageRun run, const PageEntry& entry) {
+      if (entry.is_owned() && entry.storage == Storage::kClean) {
+        pages_.preloaded_pages.insert(run);
+      }
+    });
     const uint64_t previous_count = loading_count_;
     load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount), spare_count / 2);
     stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
