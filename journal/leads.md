@@ -39,3 +39,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | A refused `malloc` | The test of [K36](bugs/K36-refused-heap-allocation.md) also passes without the second fix. |
 | The reproducer of H389 at its default of 16 GiB | It passed at 8 GiB. It needs 18 GiB of memory. |
 | Closing and undoing files on NFS | They have never run there. |
+
+## Possible regressions of speed
+
+`floe import` reached 0.76 GB/s at 2481d0bb and 1.34 at f58a96d, and the `uneven` case 1.31 against 1.44 at 66acf68. They did not run side by side, so the machine may be the cause.

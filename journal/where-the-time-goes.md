@@ -38,7 +38,7 @@ No alarm was raised in that state. The table is from a new start, with a deadlin
 
 - **Only the 6 lost tasks moved, but the restore was no faster than the first run's 218 s.** So the 867 moves had been the wrong guess for its length.
 - Half of the machines waited for pages for 68 s, although their frames were resident after 19 s. Nodes 240 and 299, which had 46 and 48% of their time stolen, went on for
-  minutes with almost no traffic. Each of their page faults costs two switches between threads. See [the first step after a restore](first-step-after-a-restore.md).
+  minutes with almost no traffic. They took [a fault for every few pages](first-step-after-a-restore.md). 05ab8871 maps those in chunks, but has not run at this size.
 - In the checkpoint and the alarm, 90% of the machines had finished within 1.7 times the limit. The rest is a tail of 5 to 14 s. Its last machines are holders that still received
   stripes, probably from starved writers; that was not traced.
 - [Compressed images](compressed-images.md) did not make the checkpoint cheaper.
