@@ -382,6 +382,8 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H553](H553-thaw-restores-for-idle-host.md) | A thaw restored the freeze, because a new host had died before its first step | fixed |
 | [H610](H610-returned-pages-change-group.md) | A node's loss rolled back a group that nobody had changed | partly fixed |
 | [H611](H611-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had slowed down | fixed |
+| [L662](L662-freeze-with-one-seal.md) | A freeze on two nodes completed with one seal | open |
+| [L663](L663-kill-during-lapsed-lease.md) | A process is killed while its last write waits for a lease | open |
 | [H660](H660-two-nodes-with-one-link.md) | Two nodes that each had one link did not reach each other | partly fixed |
 | [H661](H661-stall-lowers-dirty-limits.md) | One stalled batch kept every dirty limit low | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
