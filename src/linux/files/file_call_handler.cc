@@ -1,7 +1,6 @@
 #include "linux/files/file_call_handler.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -12,7 +11,6 @@
 #include "linux/files/call_changes.h"
 #include "linux/files/caller_path.h"
 #include "linux/files/code_files.h"
-#include "linux/files/file_rollback.h"
 #include "linux/files/shared_mounts.h"
 
 namespace floe {
@@ -57,8 +55,8 @@ bool can_rename(const FileCall& call) {
 
 FileCallHandler::FileCallHandler(TaskCommand command, fs::path configured_directory, TaskFileState& state)
     : command_(std::move(command)),
-      configured_directory_(std::move(configured_directory)),
       state_(state),
+      undo_log_(command_, std::move(configured_directory), state),
       restart_tracker_(command_.files, state),
       bare_mount_points_(list_bare_mount_points(command_.files.mounts)) {}
 
@@ -318,25 +316,7 @@ bool FileCallHandler::is_declared_file(const std::string& path) {
   return declared_paths_->contains(path);
 }
 
-void FileCallHandler::start_log_writeback() {
-  if (log_) {
-    log_->start_writeback();
-  }
-}
-
-UndoLogWriter& FileCallHandler::get_log() {
-  if (const FileVersion version = state_.version; !log_ || log_->get_version() != version) {
-    const UndoLogLocation location =
-        make_undo_log_location(command_.files.undo_log_id != 0 ? command_.files.undo_log_id : command_.job_id,
-                               command_.working_directory, command_.environment);
-    const std::vector<fs::path> directories = list_undo_directories(configured_directory_, location);
-    log_.emplace(directories.front(), version, UndoLogWriter::Limits());
-    if (has_restore_marker(directories)) {
-      state_.add_event(FileEventKind::kDamaged, command_.working_directory + "/");
-    }
-  }
-  return *log_;
-}
+void FileCallHandler::start_log_writeback() { undo_log_.start_writeback(); }
 
 void FileCallHandler::log_change(const ObservedFile& file, FileChange change) {
   change.path = file.path;
@@ -349,10 +329,8 @@ void FileCallHandler::log_change(const ObservedFile& file, FileChange change) {
 }
 
 void FileCallHandler::log_changes(std::vector<FileChange> changes) {
-  bool changes_contents = false;
   for (FileChange& change : changes) {
     change.thread_id = caller_id_;
-    changes_contents |= change.flags != 0;
     if (change.growth > 0 || (change.previous_size > 0 && (change.flags & kHasChangedContents) != 0)) {
       state_.written_files->add_path(change.path, false);
     }
@@ -362,21 +340,13 @@ void FileCallHandler::log_changes(std::vector<FileChange> changes) {
     return;
   }
   report_condition(FileEventKind::kOpened);
-  report_condition(FileEventKind::kLogged);
-  if (const Result<bool> result = get_log().record_changes(changes); !result && changes_contents) {
-    if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
-      spdlog::warn("a restore will not roll back {}: {}", changes.front().path, result.error().message);
-    }
-    report_condition(FileEventKind::kUnlogged);
-  }
+  std::ignore = undo_log_.record_changes(changes);
 }
 
 // A restore takes the job's record from its cut, so only the log can tell it what began later.
 void FileCallHandler::report_unlogged_files() {
-  if (!reported_conditions_.contains(FileEventKind::kUnlogged)) {
-    log_changes({describe_unlogged_change(command_.working_directory + "/")});
-    report_condition(FileEventKind::kUnlogged);
-  }
+  report_condition(FileEventKind::kOpened);
+  std::ignore = undo_log_.mark_version_inexact();
 }
 
 void FileCallHandler::report_condition(FileEventKind kind) {

@@ -9,7 +9,7 @@
 #include "env/task_launcher.h"
 #include "linux/files/call_filter.h"
 #include "linux/files/restart_tracker.h"
-#include "linux/files/undo_log_writer.h"
+#include "linux/files/task_undo_log.h"
 
 namespace floe {
 
@@ -47,7 +47,6 @@ class FileCallHandler {
   void handle_asynchronous_setup(const FileCall& call);
   /// Whether the job has named the file with `--append-file`, which has its own rollback.
   bool is_declared_file(const std::string& path);
-  UndoLogWriter& get_log();
   void log_open(int flags, const ObservedFile& file);
   /// Sets the path, the previous size and the identity of `change` from `file`.
   void log_change(const ObservedFile& file, FileChange change);
@@ -57,15 +56,14 @@ class FileCallHandler {
   void report_condition(FileEventKind kind);
 
   const TaskCommand command_;
-  const std::filesystem::path configured_directory_;
   TaskFileState& state_;
+  TaskUndoLog undo_log_;
   RestartTracker restart_tracker_;
   /// The thread whose call is being handled.
   pid_t caller_id_ = 0;
   /// A process of the task has set up io_uring or AIO, whose writes are not observed.
   bool has_asynchronous_writes_ = false;
   std::optional<std::set<std::string>> declared_paths_;
-  std::optional<UndoLogWriter> log_;
   const std::vector<std::string> bare_mount_points_;
   /// The code files that have been reported, and those that the task has written itself.
   std::set<std::string> known_code_paths_;

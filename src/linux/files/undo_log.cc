@@ -140,9 +140,14 @@ std::vector<fs::path> list_undo_directories(const fs::path& configured_directory
     parents.insert(parents.end() - 1, location.home_directory);
   }
   for (fs::path& parent : parents) {
-    parent /= fmt::format(".floe-undo-{}", location.job_id);
+    parent /= fmt::format("{}{}", kLogDirectoryPrefix, location.job_id);
   }
   return parents;
+}
+
+fs::path get_sibling_directory(const fs::path& log_directory, std::string_view prefix) {
+  return log_directory.parent_path() /
+         fmt::format("{}{}", prefix, log_directory.filename().native().substr(kLogDirectoryPrefix.size()));
 }
 
 Result<std::multimap<FileVersion, fs::path>> list_undo_logs(const fs::path& directory) {

@@ -23,6 +23,10 @@
 
 namespace floe {
 
+/// The job's id follows each.
+inline constexpr std::string_view kLogDirectoryPrefix = ".floe-undo-";
+inline constexpr std::string_view kKeptDirectoryPrefix = ".floe-kept-";
+
 inline constexpr uint64_t kUndoBlockSize = 64 << 10;
 /// The bytes at the end of a file whose checksum identifies it.
 inline constexpr uint64_t kUndoTailSize = 512;
@@ -66,6 +70,8 @@ uint64_t compute_entry_identity(mode_t mode, std::string_view link_target = {});
 /// empty.
 std::vector<std::filesystem::path> list_undo_directories(const std::filesystem::path& configured_directory,
                                                          const UndoLogLocation& location);
+/// Returns the job's directory whose name has `prefix`, beside its `log_directory`.
+std::filesystem::path get_sibling_directory(const std::filesystem::path& log_directory, std::string_view prefix);
 /// Returns a new name VERSION-RANDOM.
 std::string make_undo_file_name(FileVersion version);
 /// Returns the paths of the logs in `directory`, by their versions.
