@@ -9,12 +9,17 @@
 #include "base/probe.h"
 #include "control/cut_format.h"
 #include "control/quorum.h"
+#include "control/timing.h"
 
 namespace floe {
 namespace {
 
 constexpr size_t kMaxConcurrentVerifyCount = 8;
 constexpr size_t kMaxProblemCount = 8;
+
+bool is_freeze_awaiting_jobs(const wire::DirectiveT& directive) {
+  return directive.is_freezing && static_cast<StopLevel>(directive.stop_level) < StopLevel::kWritesStopped;
+}
 
 PageRun intersect_runs(PageRun run, PageRun range) {
   const PageIndex first = std::clamp(run.first, range.first, range.end());
@@ -90,6 +95,7 @@ void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& 
 CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& participant, const Disk& disk,
                    FileSyncAgent& files)
     : messenger_(router, participant.get_generation()),
+      clock_(router.get_clock()),
       replica_(replica),
       participant_(participant),
       disk_(disk),
@@ -346,6 +352,9 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   std::deque<Future<StripeHealth>> checks;
   for (size_t next = 0; next < stripes.size() || !checks.empty();) {
     if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {
+      while (request.yields_to_freeze && is_freeze_awaiting_jobs(participant_.get_directive())) {
+        co_await sleep_for(clock_, kRetryDelay);
+      }
       const wire::Location& stripe = stripes[next++];
       checks.push_back(request.is_index_only ? store.check_stripe_presence(stripe, present_nodes)
                                              : store.verify_stripe(stripe, request.absent_nodes));

@@ -42,6 +42,7 @@ class CutAgent : public AsyncScope {
   Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
 
   wire::Messenger messenger_;
+  Clock& clock_;
   const Replica& replica_;
   Participant& participant_;
   const Disk& disk_;

@@ -165,7 +165,7 @@ void GenerationLeader::serve_requests() {
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {
-    return verify_cut_for_power_on(*this, context_, store_, request.cut);
+    return verify_cut_for_power_on(*this, context_, store_, request.cut, VerifyDepth::kBackgroundChecksums);
   });
   messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
@@ -176,7 +176,7 @@ void GenerationLeader::serve_requests() {
   messenger_.serve<wire::ReleaseExportRequestT>(
       [this](NodeId sender, auto request) { return release_export(sender, request.lease_id); });
   messenger_.serve<wire::ResumeExportRequestT>(
-      [this](NodeId sender, auto request) { return resume_export_lease(context_, sender, request); });
+      [this](NodeId sender, auto request) { return resume_export_lease(*this, context_, sender, request); });
   messenger_.serve<wire::JoinRequestT>(
       [this](NodeId sender, auto request) { return membership_.join(sender, std::move(request)); });
   messenger_.serve<wire::PrepareExitRequestT>(
@@ -198,6 +198,7 @@ Future<std::shared_ptr<const LoadedCut>> GenerationLeader::load_backup(SharedFil
 
 Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
   co_await messenger_.get_requests().confirm_ticket(request.ticket);
+  AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
   reclaimer_.request_sweep();
   RecordWriter::Mutation pin = [request](ClusterRecord& record) -> Result<> {
     const Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, request.cut);
@@ -218,7 +219,8 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
     }
     return Ok{};
   };
-  co_return co_await context_.broadcaster.commit_and_publish(apply_once(request.ticket, std::move(pin)));
+  co_await context_.writer.update_for_client(std::move(client_lock), apply_once(request.ticket, std::move(pin)));
+  co_return co_await context_.broadcaster.publish();
 }
 
 // The node and the command repeat the request for a minute after kUnavailable, which a drop or a rollback would end.
@@ -240,7 +242,7 @@ Future<wire::LeaseExportReplyT> GenerationLeader::lease_export(NodeId node, wire
 }
 
 Future<> GenerationLeader::release_export(NodeId node, uint64_t lease_id) {
-  return context_.writer.update([node, lease_id](ClusterRecord& record) -> Result<> {
+  return commit_client_change(*this, context_.writer, [node, lease_id](ClusterRecord& record) -> Result<> {
     std::erase_if(record.exports, [&](const auto& lease) { return lease->id == lease_id && lease->node == node; });
     return Ok{};
   });

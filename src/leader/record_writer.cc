@@ -7,6 +7,34 @@
 #include "leader/cuts/retention.h"
 
 namespace floe {
+namespace {
+
+/// Clients cannot grow the record beyond this size, so that the commit of a cut always fits.
+constexpr size_t kMaxClientRecordSize = kMaxMetadataValueSize / 4 * 3;
+
+}  // namespace
+
+Future<> commit_client_change(const AsyncScope& /*scope*/, RecordWriter& writer, RecordWriter::Mutation mutation) {
+  AsyncMutex::Lock client_lock = co_await writer.lock_client_queue();
+  co_return co_await writer.update_for_client(std::move(client_lock), std::move(mutation));
+}
+
+Future<> RecordWriter::update_for_client(AsyncMutex::Lock client_lock, Mutation mutation) {
+  Mutation limited = [this, mutation = std::move(mutation)](ClusterRecord& record) mutable -> Result<> {
+    FLOE_RETURN_IF_ERROR(mutation(record));
+    if (const size_t size = wire::serialize(record).size();
+        size > kMaxClientRecordSize && size > wire::serialize(get_record()).size()) {
+      return make_error(ErrorCode::kNoSpace,
+                        "the cluster record would have {} bytes, and the limit is {}: close snapshots, or remove "
+                        "regions, pins or jobs",
+                        size, kMaxClientRecordSize);
+    }
+    return Ok{};
+  };
+  const Result<> result = co_await update(std::move(limited)).as_result();
+  client_lock.reset();
+  co_return result;
+}
 
 template <typename T>
 Future<T> RecordWriter::require(Future<T> step) {

@@ -26,6 +26,14 @@ class RecordWriter : public AsyncScope {
   /// Skips the other controllers, so the change can be lost with the ensemble. For a change that is published before
   /// anything depends on it, or that a formation allows for.
   Future<> update_unreplicated(Mutation mutation) { return commit(std::move(mutation), false); }
+  /// Clients can request any number of changes at once, so theirs enter the queue one at a time, each with this lock.
+  /// The leader's own commits then wait for at most one of them. The caller awaits the lock in its own coroutine, so
+  /// that a request which has not entered the queue ends with its generation.
+  Future<AsyncMutex::Lock> lock_client_queue() { return client_mutex_.lock(); }
+  /// Like `update`, and holds `client_lock` meanwhile. It refuses to use the part of the record's size limit that is
+  /// reserved for cuts.
+  Future<> update_for_client(AsyncMutex::Lock client_lock, Mutation mutation);
+  /// Does not wait for the callers of `lock_client_queue`.
   Future<> wait_for_queued_updates() {
     return update([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; });
   }
@@ -55,10 +63,14 @@ class RecordWriter : public AsyncScope {
   uint64_t revision_;
   Callback on_deposed_;
   AsyncMutex mutex_;
+  AsyncMutex client_mutex_;
   /// Concurrent calls of `seal_on_controllers` share their seals.
   AsyncMutex seal_mutex_;
   uint64_t sealed_version_ = 0;
   wire::LeaderTime freeze_request_time_ = get_record().freeze_request_time;
 };
+
+/// Awaits `lock_client_queue`, and calls `update_for_client` unless `scope` has ended by then.
+Future<> commit_client_change(const AsyncScope& scope, RecordWriter& writer, RecordWriter::Mutation mutation);
 
 }  // namespace floe

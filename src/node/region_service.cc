@@ -161,7 +161,10 @@ Future<> RegionService::delete_region(ClientId client, wire::DeleteRegionRequest
 
 Future<wire::OpenExportReplyT> RegionService::open_export(ClientId client, wire::OpenExportRequestT request) {
   handle_client_closed(client);
-  const wire::LeaseExportRequestT lease_request{.region = request.region, .cut = request.cut, .lease_id = random_()};
+  const wire::LeaseExportRequestT lease_request{.region = request.region,
+                                                .cut = request.cut,
+                                                .lease_id = random_(),
+                                                .yields_to_freeze = request.yields_to_freeze};
   return load_export(client, lease_request,
                      leader_.call<wire::LeaseExportReplyT>(lease_request, participant_.get_generation(), kForever));
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <bit>
+#include <cstdlib>
 #include <deque>
 
 #include "base/pages.h"
@@ -14,6 +15,7 @@
 #include "cli/quoting.h"
 #include "client/space/export_resumption.h"
 #include "store/fragment.h"
+#include "wire/task_protocol.h"
 #include "wire/transfer_limit.h"
 #include "wire/write_watch.fbs.h"
 
@@ -175,7 +177,7 @@ Result<uint64_t> export_idle_region(const ClusterDirectory& cluster, const std::
 Result<uint64_t> export_image(const ClusterDirectory& cluster, const std::string& name, CutId cut, OutputFile& file) {
   ClusterClient client(cluster);
   const Result<wire::OpenExportReplyT> image = client.call<wire::OpenExportReplyT>(
-      wire::OpenExportRequestT{.region = name, .cut = cut},
+      wire::OpenExportRequestT{.region = name, .cut = cut, .yields_to_freeze = std::getenv(kJobIdVariable) == nullptr},
       {.activity = "capturing region " + name, .is_idempotent = true, .reply_timeout = kForever});
   FLOE_RETURN_IF_ERROR(image);
   for (uint64_t done_size = 0, failure_count = 0;;) {

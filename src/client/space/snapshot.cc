@@ -11,6 +11,7 @@
 #include "client/space/export_resumption.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
+#include "wire/task_protocol.h"
 #include "wire/transfer_limit.h"
 
 struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixes the name.
@@ -41,8 +42,9 @@ Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) 
   Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), name, cut_id);
   while (cut) {
     snapshot.cut_id = *cut;
-    const auto reply =
-        snapshot.connection.load()->call<wire::OpenExportReplyT>(wire::OpenExportRequestT{.region = name, .cut = *cut});
+    const wire::OpenExportRequestT request{
+        .region = name, .cut = *cut, .yields_to_freeze = std::getenv(kJobIdVariable) == nullptr};
+    const auto reply = snapshot.connection.load()->call<wire::OpenExportReplyT>(request);
     if (reply) {
       snapshot.size = reply->size;
       snapshot.resume_request = make_resume_request(name, *reply);

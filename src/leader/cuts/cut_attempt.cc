@@ -233,7 +233,8 @@ Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lea
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };
-  co_await context_.writer.update(std::move(add_lease));
+  // The stop permit already admits one image at a time.
+  co_await context_.writer.update_for_client(nullptr, std::move(add_lease));
   co_return *image.root;
 }
 

@@ -51,8 +51,8 @@ Future<> check_readable(AsyncScope& scope, const LeaderContext& context, Store& 
 }
 
 Future<wire::VerifyReplyT> verify_part_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                                    wire::StoredCutT cut) {
-  wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut);
+                                                    wire::StoredCutT cut, VerifyDepth depth) {
+  wire::VerifyReplyT verdict = co_await verify_cut(scope, context, store, cut, depth);
   co_await context.monitor.poll(kAnswerTimeout);  // The reports then show the damage that was found.
   co_await with_timeout(context.clock, record_disk_states(scope, context), kAnswerTimeout).as_result();
   const std::vector<NodeId> nodes = list_displaced_disks(context);
@@ -61,8 +61,7 @@ Future<wire::VerifyReplyT> verify_part_for_power_on(AsyncScope& scope, const Lea
   }
   verdict.is_restorable = !subtract_nodes(list_participants(context.get_record()), nodes).empty();
   if (verdict.is_restorable) {
-    const wire::VerifyReplyT remainder =
-        co_await verify_cut(scope, context, store, cut, VerifyDepth::kChecksums, nodes);
+    const wire::VerifyReplyT remainder = co_await verify_cut(scope, context, store, cut, depth, nodes);
     verdict.is_restorable = remainder.is_restorable;
   }
   if (!verdict.is_restorable) {
@@ -75,11 +74,11 @@ Future<wire::VerifyReplyT> verify_part_for_power_on(AsyncScope& scope, const Lea
 }  // namespace
 
 Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                                   CutId cut) {
+                                                   CutId cut, VerifyDepth depth) {
   const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), cut);
   wire::VerifyReplyT total{.is_restorable = true, .redundancy = UINT32_MAX};
   for (const wire::StoredCutT& part : parts) {
-    const wire::VerifyReplyT verdict = co_await verify_part_for_power_on(scope, context, store, part);
+    const wire::VerifyReplyT verdict = co_await verify_part_for_power_on(scope, context, store, part, depth);
     total.cut = std::max(total.cut, verdict.cut);
     total.is_restorable &= verdict.is_restorable;
     total.redundancy = std::min(total.redundancy, verdict.redundancy);

@@ -16,7 +16,7 @@ void orphan_export_leases(ClusterRecord& record, NodeId node) {
   }
 }
 
-Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& /*scope*/, const LeaderContext& context, NodeId node,
+Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& scope, const LeaderContext& context, NodeId node,
                                        wire::LeaseCutRequestT request) {
   const auto reply = std::make_shared<wire::LeaseCutReplyT>();
   RecordWriter::Mutation add_leases = [node, request, reply](ClusterRecord& record) -> Result<> {
@@ -35,13 +35,14 @@ Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& /*scope*/, const Leader
     }
     return Ok{};
   };
-  co_await context.writer.update(std::move(add_leases));
+  co_await commit_client_change(scope, context.writer, std::move(add_leases));
   co_return std::move(*reply);
 }
 
 // A resent LeaseExportRequest can leave several images with one id.
-Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wire::ResumeExportRequestT& request) {
-  return context.writer.update([node, request](ClusterRecord& record) -> Result<> {
+Future<> resume_export_lease(const AsyncScope& scope, const LeaderContext& context, NodeId node,
+                             const wire::ResumeExportRequestT& request) {
+  return commit_client_change(scope, context.writer, [node, request](ClusterRecord& record) -> Result<> {
     if (!contains_node(list_participants(record), node)) {
       return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", node);
     }

@@ -16,7 +16,8 @@ Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& scope, const LeaderCont
                                        wire::LeaseCutRequestT request);
 
 /// Moves the lease to `node`. Fails with kRolledBack if it has ended.
-Future<> resume_export_lease(const LeaderContext& context, NodeId node, const wire::ResumeExportRequestT& request);
+Future<> resume_export_lease(const AsyncScope& scope, const LeaderContext& context, NodeId node,
+                             const wire::ResumeExportRequestT& request);
 
 /// Ends each orphaned lease after an hour, or as soon as the disks are short of space. Never completes.
 Future<> expire_orphaned_leases(AsyncScope& scope, const LeaderContext& context, Reclaimer& reclaimer);

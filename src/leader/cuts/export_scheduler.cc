@@ -24,7 +24,12 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
   wire::LeaseExportReplyT reply;
   while (request.cut == kNoCut) {
     AsyncMutex::Lock lock = co_await image_mutex_.lock();
-    co_await wait_until_allowed_();
+    if (request.yields_to_freeze && awaits_cut(stops_.get_freeze_state())) {
+      lock.reset();  // The freeze may be waiting for a step that needs another image.
+      co_await wait_until_allowed_(true);
+      continue;
+    }
+    co_await wait_until_allowed_(request.yields_to_freeze);
     if (context_.get_record().mode == wire::Mode::kFrozen) {
       break;
     }
@@ -42,13 +47,16 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
   }
 
   const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
-  lease.root = std::make_unique<wire::BlobT>(*cut.root);
+  AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
+  // A compaction may have given the cut a new root meanwhile.
+  const wire::StoredCutT* current = find_cut_part(context_.get_record(), cut.id, cut.group);
+  lease.root = std::make_unique<wire::BlobT>(current != nullptr ? *current->root : *cut.root);
   RecordWriter::Mutation add_lease = [cut_id = cut.id, group = cut.group, lease](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut_id, record.groups.empty() ? GroupScope() : GroupScope{group}));
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };
-  co_await context_.writer.update(std::move(add_lease));
+  co_await context_.writer.update_for_client(std::move(client_lock), std::move(add_lease));
   reply.root = std::move(lease.root);
   co_return std::move(reply);
 }

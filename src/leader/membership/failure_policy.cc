@@ -175,11 +175,16 @@ FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopCon
       messenger_(context.router, context.get_record().generation) {
   messenger_.serve<wire::RecordWriteRequestT>(
       [this](NodeId node, auto request) { return record_write(node, request); });
-  messenger_.serve<wire::RecordUnsyncedFilesRequestT>([this](NodeId node, wire::RecordUnsyncedFilesRequestT request) {
-    return context_.writer.update([node, paths = std::move(request.paths)](ClusterRecord& record) {
-      return set_unsynced_files(record, node, paths);
-    });
-  });
+  messenger_.serve<wire::RecordUnsyncedFilesRequestT>(
+      [this](NodeId node, auto request) { return record_unsynced_files(node, std::move(request.paths)); });
+}
+
+Future<> FailurePolicy::record_unsynced_files(NodeId node, std::vector<std::string> paths) {
+  const AsyncMutex::Lock lock = co_await unsynced_files_mutex_.lock();
+  RecordWriter::Mutation set_files = [node, paths = std::move(paths)](ClusterRecord& record) {
+    return set_unsynced_files(record, node, paths);
+  };
+  co_return co_await context_.writer.update(std::move(set_files));
 }
 
 Future<> FailurePolicy::run() {

@@ -37,6 +37,7 @@ class FailurePolicy : public AsyncScope {
   /// Fails with the reason why the space is not rolled back automatically after the loss of `lost_nodes`.
   Result<> check_rollback(const std::vector<NodeId>& lost_nodes) const;
   Future<> record_write(NodeId node, wire::RecordWriteRequestT request);
+  Future<> record_unsynced_files(NodeId node, std::vector<std::string> paths);
   /// Does nothing unless every one of `nodes` is known to have had no page, directory entry, fragment or task.
   Future<> drop_readers(std::vector<NodeId> nodes);
   Future<> roll_back_if_safe();
@@ -52,6 +53,8 @@ class FailurePolicy : public AsyncScope {
   Callback roll_back_;
   wire::Messenger messenger_;
   std::shared_ptr<Writes> queued_writes_ = std::make_shared<Writes>();
+  /// Every host may ask at once, and a cut's commit must wait for only one of them.
+  AsyncMutex unsynced_files_mutex_;
   /// The last epoch in which this leader has admitted a write of the job, or for 0 of a plain client, and when it
   /// began.
   std::map<std::pair<std::string, uint64_t>, std::pair<Epoch, TimePoint>> write_time_by_job_;

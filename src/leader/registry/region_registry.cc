@@ -244,12 +244,12 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
     }
   }
   co_await wait_for_disk_sizes(request);
-  co_await admit_change(request.ticket);
+  AsyncMutex::Lock client_lock = co_await admit_change(request.ticket);
   RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_sender_participates(record, request.ticket));
     return add_region(record, request, space);
   };
-  co_await context_.writer.update(std::move(create));
+  co_await context_.writer.update_for_client(std::move(client_lock), std::move(create));
   // A node that has not yet heard of the region asks the leader before it refuses an address.
   context_.broadcaster.start_publication();
   // The generation outlives a reboot of most controllers. If their seals time out, the other nodes have the region.
@@ -365,8 +365,8 @@ Future<> RegionRegistry::complete_import(wire::CompleteImportRequestT request) {
     record.region_version = record.version + 1;
     return Ok{};
   };
-  co_await admit_change(request.ticket);
-  co_await context_.writer.update(apply_once(request.ticket, std::move(complete)));
+  AsyncMutex::Lock client_lock = co_await admit_change(request.ticket);
+  co_await context_.writer.update_for_client(std::move(client_lock), apply_once(request.ticket, std::move(complete)));
   context_.broadcaster.start_publication();
   co_await context_.writer.seal_on_controllers().as_result();
   // A freeze that began meanwhile may hold the region as incomplete, so the import must not report success during it.
@@ -469,13 +469,16 @@ Future<> RegionRegistry::run() {
   }
 }
 
-Future<> RegionRegistry::admit_change(wire::RequestTicket ticket) {
-  co_await context_.router.get_requests().confirm_ticket(ticket);
-  while (stops_.are_writes_stopped()) {
-    co_await wait_until_writable();
+Future<AsyncMutex::Lock> RegionRegistry::admit_change(wire::RequestTicket ticket) {
+  while (true) {
     co_await context_.router.get_requests().confirm_ticket(ticket);
+    AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
+    if (!stops_.are_writes_stopped()) {
+      co_return std::move(client_lock);
+    }
+    client_lock.reset();
+    co_await wait_until_writable();
   }
-  co_return Ok{};
 }
 
 // A stop point that waits for a silent node stalls every other node.

@@ -36,8 +36,8 @@ class RegionRegistry : public AsyncScope {
   /// Completes once every participant serves or has been dropped. Fails with kUnavailable after two node timeouts.
   Future<> wait_for_participants();
   Future<> wait_until_writable();
-  /// The same for a request, which fails if its caller has gone.
-  Future<> admit_change(wire::RequestTicket ticket);
+  /// The same for a request, which fails if its caller has gone. Returns the lock of RecordWriter's client queue.
+  Future<AsyncMutex::Lock> admit_change(wire::RequestTicket ticket);
 
   const LeaderContext& context_;
   StopController& stops_;

@@ -54,6 +54,7 @@ Future<wire::VerifyReplyT> verify_root(AsyncScope& /*scope*/, const LeaderContex
   assign_manifests(*root, nodes, requests);
   for (auto& [node, request] : requests) {
     request.is_index_only = depth == VerifyDepth::kIndexes;
+    request.yields_to_freeze = depth == VerifyDepth::kBackgroundChecksums;
     request.absent_nodes = absent_nodes;
     request.former_holders = former_holders;
   }

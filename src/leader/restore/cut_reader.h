@@ -31,8 +31,9 @@ void assign_manifests(const wire::CutRootT& root, const std::vector<NodeId>& nod
 uint32_t count_volatile_disks(const LeaderContext& context, const wire::StoredCutT& cut);
 
 enum class VerifyDepth : uint8_t {
-  kIndexes,    ///< Reads the manifests, and looks every fragment up in its holder's index.
-  kChecksums,  ///< Reads every fragment.
+  kIndexes,              ///< Reads the manifests, and looks every fragment up in its holder's index.
+  kChecksums,            ///< Reads every fragment.
+  kBackgroundChecksums,  ///< The same, but pauses while a freeze waits for the jobs, whose steps may read the disks.
 };
 
 /// Like `verify_cut`, for a cut that the record need not have, and whose stripes the caller retains.

@@ -1,0 +1,14 @@
+# W712: An export or a verification at the alarm made the freeze interrupt a job
+
+State: fixed
+
+- **Found by:** An independent tester (a model), on real processes.
+- **What happened:** `floe verify` or `floe export` started 0.5 s before an outage, under `PROTECTED`. A step of 2 s then did not end within 15 s, and the job was `interrupted`.
+- **Cause:** Reads paused only at the stop point, so the verification took the disks from the step for which the freeze waited. And since [L22](L22-snapshot-in-step.md)
+  a freeze admitted every image while it waited for a step, although an image holds frames that the step needs.
+- **Fix:** The nodes pause an operator's verification while a freeze waits for the jobs. A freeze admits an image only if a process of a task has requested it, which
+  `FLOE_JOB_ID` shows. Any other export waits, and then uses the freeze's cut.
+- **Rejected:** Pausing every verification: a restore and a drop verify cuts, and the freeze may depend on them. Admitting an image once the step is overdue: a long step that
+  begins with a snapshot would take twice its time.
+- **Cost:** Those commands stall until the freeze has ended.
+- **Tests:** `ExportOfNoTaskWaitsForTheFreeze` and `VerificationPausesWhileTheFreezeWaitsForAStep` in sim/alarm_priority_test.cc.
