@@ -262,8 +262,12 @@ Result<> LinkChannel::handle_segment_header() {
     return make_error(ErrorCode::kInvalidArgument, "the peer received {}", describe_fault(segment_.fault));
   }
   if (segment_.fault != StreamFault::kNone || segment_.size > kMaxSegmentSize || segment_.probe > PathProbe::kReply ||
-      !outgoing_.acknowledge(segment_.acknowledged_offset) || (segment_.size > 0 && !incoming_.seek(segment_.offset))) {
+      !outgoing_.acknowledge(segment_.acknowledged_offset)) {
     return report_fault(StreamFault::kMalformedSegment);
+  }
+  // On the connection that both ends use, the sender resumes exactly at `incoming_`'s offset.
+  if (segment_.size > 0 && !incoming_.seek(segment_.offset)) {
+    return make_error(ErrorCode::kDisconnected, "the peer has replaced this connection");
   }
   unread_padding_size_ = segment_.probe == PathProbe::kNone ? 0 : kPaddingSize;
   is_probe_reply_due_ = is_probe_reply_due_ || segment_.probe == PathProbe::kRequest;

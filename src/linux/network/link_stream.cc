@@ -60,13 +60,15 @@ void OutgoingStream::write_segment(SegmentHeader header, size_t max_size, TimePo
     write_packet_range(entry->packet, next_offset_ - packet_offset, range_end - packet_offset, sink);
     next_offset_ = range_end;
   }
+  sent_offset_ = std::max(sent_offset_, next_offset_);
 }
 
 bool OutgoingStream::acknowledge(uint64_t offset) {
-  if (offset > next_offset_) {
+  if (offset > sent_offset_) {
     return false;
   }
   acknowledged_offset_ = std::max(acknowledged_offset_, offset);
+  next_offset_ = std::max(next_offset_, offset);
   while (!in_transit_.empty() && in_transit_.front().end_offset <= offset) {
     in_transit_.pop_front();
   }
@@ -83,7 +85,7 @@ void OutgoingStream::discard_expired(TimePoint now) {
 
 void OutgoingStream::discard_in_transit() {
   in_transit_.clear();
-  acknowledged_offset_ = next_offset_ = end_offset_;
+  acknowledged_offset_ = next_offset_ = sent_offset_ = end_offset_;
 }
 
 bool IncomingStream::seek(uint64_t offset) {

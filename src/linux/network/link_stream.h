@@ -11,7 +11,7 @@
 namespace floe {
 
 /// Turns packets into a stream, and keeps each until the peer acknowledges its last byte.
-/// Invariant: acknowledged_offset_ <= next_offset_ <= end_offset_.
+/// Invariant: acknowledged_offset_ <= next_offset_ <= sent_offset_ <= end_offset_.
 class OutgoingStream {
  public:
   using ByteSink = absl::FunctionRef<void(std::span<const std::byte>)>;
@@ -19,15 +19,16 @@ class OutgoingStream {
   void push(Packet packet, TimePoint expiry);
 
   bool has_packets() const { return !queued_.empty() || !in_transit_.empty(); }
-  bool has_unacknowledged_bytes() const { return acknowledged_offset_ < next_offset_; }
+  bool has_unacknowledged_bytes() const { return acknowledged_offset_ < sent_offset_; }
   size_t get_unsent_size() const { return end_offset_ - next_offset_ + queued_size_; }
 
   /// Completes the offset and size of `header`, and passes it and up to `max_size` unsent bytes to `sink`.
   void write_segment(SegmentHeader header, size_t max_size, TimePoint now, ByteSink sink);
 
-  /// Releases the packets that end by `offset`. Returns false if `offset` has not been sent.
+  /// Releases the packets that end by `offset`. Returns false if no connection has carried the bytes up to `offset`.
   [[nodiscard]] bool acknowledge(uint64_t offset);
-  /// Marks the unacknowledged bytes as unsent.
+  /// Sends the unacknowledged bytes again. The peer may still acknowledge them first: the acknowledgement that caused
+  /// the rewind may be that of a connection which the peer has replaced.
   void rewind() { next_offset_ = acknowledged_offset_; }
 
   /// Discards the packets whose transmission has not begun and whose expiry is before `now`.
@@ -51,7 +52,8 @@ class OutgoingStream {
   std::deque<NumberedPacket> in_transit_;
   uint64_t acknowledged_offset_ = 0;
   uint64_t next_offset_ = 0;
-  uint64_t end_offset_ = 0;  ///< The end of the last numbered packet.
+  uint64_t sent_offset_ = 0;  ///< The highest value that `next_offset_` has had.
+  uint64_t end_offset_ = 0;   ///< The end of the last numbered packet.
 };
 
 /// Reassembles packets. The caller decrypts straight into `get_destination()`, so no byte is copied here.
