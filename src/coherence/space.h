@@ -25,6 +25,8 @@ class Space : public AsyncScope {
   /// Completes once no client can read the frames of a removed region.
   Future<> wait_for_deletions() { return cache_.wait_for_deletions(); }
   void set_departed_nodes(const std::vector<NodeId>& nodes);
+  /// Call it once the homes, the regions and the departed nodes are those of `version` of the cluster record.
+  void set_record_version(uint64_t version) { pages_.set_record_version(version); }
 
   /// See Owner::suspend_transfers.
   std::vector<NodeId> suspend_transfers(std::vector<NodeId> nodes) {

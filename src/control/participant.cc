@@ -110,6 +110,7 @@ void Participant::handle_record_change() {
   space_.set_regions(std::move(regions));
   space_.get_write_stalls().set_paused(record.mode == wire::Mode::kFrozen);
   forget_departed_nodes();
+  space_.set_record_version(record.version);
   jobs_.handle_cluster_change();
   update_detach_priority();
 }

@@ -20,13 +20,17 @@ void LocalPages::wait(Blocker blocker, PageIndex page, Callback retry) {
   FLOE_CHECK(false, "nothing blocks page {}", page);
 }
 
-void LocalPages::retry_if_rejoined(NodeId node, Callback retry) {
-  refresh_record().then(
-      guard([this, node, retry = cancel_on_reset(std::move(retry))](const Result<>& /*result*/) mutable {
-        if (!departed_nodes.contains(node)) {
-          retry();
-        }
-      }));
+void LocalPages::retry_if_rejoined(uint64_t sender_version, Callback retry) {
+  if (sender_version > record_version) {
+    record_changed.wait().then(
+        guard([retry = cancel_on_reset(std::move(retry))](const Result<>& /*result*/) mutable { retry(); }));
+    refresh_record().detach();  // The next heartbeat would bring the record too, but later.
+  }
+}
+
+void LocalPages::set_record_version(uint64_t version) {
+  record_version = version;
+  record_changed.notify_all();
 }
 
 void LocalPages::write_protect(PageRun range) {

@@ -38,8 +38,11 @@ struct LocalPages : AsyncScope {
     };
   }
 
-  /// For a request from one of `departed_nodes`: runs `retry` if that node turns out to have joined again.
-  void retry_if_rejoined(NodeId node, Callback retry);
+  /// For a request of one of `departed_nodes`, which was a member in `sender_version` of the record. If that is newer
+  /// than `record_version`, the node has joined again, and `retry` runs after the next change of the record. Otherwise
+  /// the request precedes the departure, and nobody waits for it.
+  void retry_if_rejoined(uint64_t sender_version, Callback retry);
+  void set_record_version(uint64_t version);
 
   bool may_have_copies(NodeId node) const {
     return !departed_nodes.contains(node) && !nodes_without_copies.contains(node);
@@ -110,7 +113,10 @@ struct LocalPages : AsyncScope {
   bool refuses_copies = false;
   /// The epoch of the last reset of the directory, or 0.
   Epoch directory_epoch = 0;
-  /// Brings the regions and `departed_nodes` up to date.
+  /// The version of the cluster record from which `departed_nodes` comes.
+  uint64_t record_version = 0;
+  Condition record_changed;
+  /// Fetches the record from the last known leader, which may have been deposed.
   Function<Future<>()> refresh_record;
   /// Called for every run that becomes writable.
   Function<void(PageRun)> on_writable = [](PageRun /*run*/) {};

@@ -279,6 +279,9 @@ std::vector<wire::PushedRun> BarrierPredictor::add_reader(NodeId reader, std::sp
     return entry.is_owned() && entry.is_idle() && entry.is_resident && !pages_.table.has_reader(page, reader);
   };
   std::vector<wire::PushedRun> pushes;
+  if (pages_.departed_nodes.contains(reader)) {
+    return pushes;  // It may have joined again, and this node would not invalidate its copies.
+  }
   for (const PageRun run : runs) {
     for (const PageRun part : pages_.table.find_runs(run, can_push)) {
       count_probe<"coherence.predicted_push">();

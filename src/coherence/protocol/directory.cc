@@ -6,11 +6,8 @@ namespace floe {
 
 Directory::Directory(wire::Router& router, Generation generation, LocalPages& pages)
     : messenger_(router, generation), pages_(pages) {
-  receive_run_message<wire::FindOwnerT>(messenger_, [this](NodeId sender, const auto& request) {
-    if (!pages_.departed_nodes.contains(sender)) {  // Otherwise the requester repeats it.
-      find_owner(request);
-    }
-  });
+  receive_run_message<wire::FindOwnerT>(messenger_,
+                                        [this](NodeId sender, const auto& request) { accept_read(sender, request); });
   receive_run_message<wire::OwnershipRequestT>(
       messenger_, [this](NodeId sender, const auto& request) { start_transfer(sender, request); });
   messenger_.serve<wire::CommitTransferT>(
@@ -144,6 +141,14 @@ void Directory::set_transferring(PageRun run, bool is_transferring) {
   }
 }
 
+// The requester repeats a read that it has sent to a node which then departed.
+void Directory::accept_read(NodeId sender, const wire::FindOwnerT& request) {
+  if (pages_.departed_nodes.contains(sender)) {
+    return pages_.retry_if_rejoined(request.record_version, [this, sender, request] { accept_read(sender, request); });
+  }
+  find_owner(request);
+}
+
 void Directory::find_owner(const wire::FindOwnerT& request) {
   claim_untouched(get_message_run(request));
   const auto [run, owner] = find_settled_prefix(get_message_run(request));
@@ -156,17 +161,20 @@ void Directory::find_owner(const wire::FindOwnerT& request) {
     count_probe<"coherence.read_waits_for_home_request">();
     pages_.waiters.wait(run.first, pages_.cancel_on_reset(retry));
   } else {
-    messenger_.send(owner, wire::ReadRequestT{.first_page = run.first,
-                                              .page_count = static_cast<uint32_t>(run.count),
-                                              .requester = request.requester,
-                                              .is_prefetch = request.is_prefetch,
-                                              .request_id = request.request_id});
+    messenger_.send(owner,
+                    wire::ReadRequestT{.first_page = run.first,
+                                       .page_count = static_cast<uint32_t>(run.count),
+                                       .requester = request.requester,
+                                       .is_prefetch = request.is_prefetch,
+                                       .request_id = request.request_id,
+                                       .record_version = std::max(request.record_version, pages_.record_version)});
   }
 }
 
 void Directory::start_transfer(NodeId requester, const wire::OwnershipRequestT& request) {
   if (pages_.departed_nodes.contains(requester)) {
-    return pages_.retry_if_rejoined(requester, [this, requester, request] { start_transfer(requester, request); });
+    return pages_.retry_if_rejoined(request.record_version,
+                                    [this, requester, request] { start_transfer(requester, request); });
   }
   if (std::ranges::find(suspected_nodes_, requester) != suspected_nodes_.end()) {
     deferred_requests_.emplace_back(requester, request);

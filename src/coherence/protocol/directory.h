@@ -69,6 +69,7 @@ class Directory : public AsyncScope {
   OwnedRun find_settled_prefix(PageRun run);
   void set_transferring(PageRun run, bool is_transferring);
 
+  void accept_read(NodeId sender, const wire::FindOwnerT& request);
   void find_owner(const wire::FindOwnerT& request);
   void start_transfer(NodeId requester, const wire::OwnershipRequestT& request);
   Result<> commit_transfer(NodeId requester, const wire::CommitTransferT& commit);

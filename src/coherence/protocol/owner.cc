@@ -133,18 +133,20 @@ void Owner::reset(Generation generation) {
 
 void Owner::serve_read(const wire::ReadRequestT& request) {
   if (pages_.departed_nodes.contains(request.requester)) {
-    return pages_.retry_if_rejoined(request.requester, [this, request] { serve_read(request); });
+    return pages_.retry_if_rejoined(request.record_version, [this, request] { serve_read(request); });
   }
   pages_.nodes_without_copies.erase(request.requester);
   const PageRun window = get_message_run(request);
   const PageEntry& first = pages_.table[window.first];
   if (!first.is_owned()) {
     count_probe<"coherence.stale_owner_hint">();
+    const uint64_t record_version = std::max(request.record_version, pages_.record_version);
     messenger_.send(homes_.get_page_home(window.first), wire::FindOwnerT{.first_page = request.first_page,
                                                                          .page_count = request.page_count,
                                                                          .requester = request.requester,
                                                                          .is_prefetch = request.is_prefetch,
-                                                                         .request_id = request.request_id});
+                                                                         .request_id = request.request_id,
+                                                                         .record_version = record_version});
     return;
   }
   if (first.is_unreadable) {

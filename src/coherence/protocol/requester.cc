@@ -144,7 +144,8 @@ void Requester::send_read_request(const OpenRequest& request) {
                                                           .page_count = static_cast<uint32_t>(request.run.count),
                                                           .requester = messenger_.get_self(),
                                                           .is_prefetch = request.is_prefetch,
-                                                          .request_id = request.read_id});
+                                                          .request_id = request.read_id,
+                                                          .record_version = pages_.record_version});
 }
 
 void Requester::repeat_lost_reads(bool has_node_just_departed) {
@@ -187,12 +188,15 @@ Blocker Requester::request_ownership(PageRun window, Urgency urgency) {
       window, [role](PageIndex /*page*/, const PageEntry& entry) { return entry.role == role && entry.is_idle(); });
   open_request({.run = run, .frame_count = has_copies ? 0 : run.count, .credit_count = run.count},
                Awaiting::kOwnershipGrant);
-  messenger_.send(homes_.get_page_home(run.first),
-                  wire::OwnershipRequestT{.first_page = run.first,
-                                          .page_count = static_cast<uint32_t>(run.count),
-                                          .has_copies = has_copies,
-                                          .is_prefetch = urgency == Urgency::kPrefetch});
+  send_ownership_request(run, {.has_copies = has_copies, .is_prefetch = urgency == Urgency::kPrefetch});
   return Blocker::kPage;
+}
+
+void Requester::send_ownership_request(PageRun run, wire::OwnershipRequestT request) {
+  request.first_page = run.first;
+  request.page_count = static_cast<uint32_t>(run.count);
+  request.record_version = pages_.record_version;
+  messenger_.send(homes_.get_page_home(run.first), request);
 }
 
 // `has_copies` is false, so the owner invalidates this node's copies too.
@@ -202,9 +206,7 @@ void Requester::request_zeroed_pages(PageRun window, std::function<bool()> is_ca
       window, [](PageIndex /*page*/, const PageEntry& entry) { return !entry.is_owned() && entry.is_idle(); });
   open_request({.run = run, .on_granted = std::move(on_granted), .is_cancelled = std::move(is_cancelled)},
                Awaiting::kOwnershipGrant);
-  messenger_.send(homes_.get_page_home(run.first),
-                  wire::OwnershipRequestT{
-                      .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_discard = true});
+  send_ownership_request(run, {.is_discard = true});
 }
 
 void Requester::claim_pages(PageRun run) {
@@ -218,8 +220,7 @@ void Requester::claim_pages(PageRun run) {
     }
   };
   open_request({.run = run, .on_granted = set_hints}, Awaiting::kOwnershipGrant);
-  messenger_.send(home, wire::OwnershipRequestT{
-                            .first_page = run.first, .page_count = static_cast<uint32_t>(run.count), .is_claim = true});
+  send_ownership_request(run, {.is_claim = true});
 }
 
 PageRun Requester::request_unused_pages(PageRun window) {
@@ -229,12 +230,7 @@ PageRun Requester::request_unused_pages(PageRun window) {
       window, [role](PageIndex /*page*/, const PageEntry& entry) { return entry.role == role && entry.is_idle(); });
   open_request({.run = run, .frame_count = has_copies ? 0 : run.count, .takes_only_unused = true},
                Awaiting::kOwnershipGrant);
-  messenger_.send(homes_.get_page_home(run.first),
-                  wire::OwnershipRequestT{.first_page = run.first,
-                                          .page_count = static_cast<uint32_t>(run.count),
-                                          .has_copies = has_copies,
-                                          .is_prefetch = true,
-                                          .takes_only_unused = true});
+  send_ownership_request(run, {.has_copies = has_copies, .is_prefetch = true, .takes_only_unused = true});
   return run;
 }
 

@@ -77,6 +77,8 @@ class Requester : public AsyncScope {
 
   Blocker request_copies(PageRun window, Urgency urgency);
   void send_read_request(const OpenRequest& request);
+  /// Completes `request` with `run` and the record's version, and sends it to the home.
+  void send_ownership_request(PageRun run, wire::OwnershipRequestT request);
   Blocker request_ownership(PageRun window, Urgency urgency);
   void open_request(const OpenRequest& request, Awaiting awaiting);
   /// Releases what the request of the page `first` had charged, and returns the request.
