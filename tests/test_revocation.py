@@ -1,7 +1,10 @@
 """`floe revoke` and `floe invite` with silent nodes, a stopped cluster, and a directory from a backup."""
 
+import http.client
+import json
 import os
 import shutil
+import ssl
 import subprocess
 
 import pytest
@@ -122,3 +125,35 @@ def test_revoke_continues_after_a_read_only_credentials_directory(cluster, is_ru
     assert result.returncode == (0 if is_running else 1), result.stderr
     assert f"{lists[0]}: Read-only file system" in result.stderr
     assert lists[1].read_text() != old_list
+
+
+def read_etcd_keys(connection):
+    """Returns whether etcd answers on the open `connection`."""
+    try:
+        connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA==", "range_end": "AA=="}))
+        response = connection.getresponse()
+        return response.status == 200 and b"kvs" in response.read()
+    except (OSError, http.client.HTTPException):
+        return False
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_revocation_ends_an_open_connection_to_etcd(cluster, is_frozen):
+    """X760."""
+    cluster.create(3)
+    cluster.run("up", "--node", 3, "--battery")
+    credentials = cluster.get_node_directory(3) / "credentials"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(credentials / "node.crt", credentials / "node.key")
+    host, port = cluster.get_status()["nodes"][0]["address"].rsplit(":", 1)
+    cluster.run("detach", 3)
+    if is_frozen:
+        cluster.run("freeze")
+    connections = [http.client.HTTPSConnection(host, int(port) + offset, context=context, timeout=30)
+                   for offset in (2, 4)]
+    wait_until(lambda: any(map(read_etcd_keys, connections)), "the laptop's certificate is accepted")
+
+    cluster.run("revoke", 3)
+    wait_until(lambda: not any(map(read_etcd_keys, connections)), "etcd has closed the connection")
+    assert cluster.run_json("freeze")["result"] == "completed"

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "base/probe.h"
 #include "control/disk_state.h"
 #include "control/quorum.h"
@@ -140,8 +141,11 @@ Future<> ControllerSelector::adjust_controllers() {
       controllers.size() < choose_controllers(record, list_infrastructure_nodes(record)).size()) {
     co_return Ok{};
   }
+  const uint64_t revocation_hash = hash_bytes(record.revocation_list);
+  const bool has_new_revocation = revocation_hash != record.ensemble_revocation_hash;
   const bool needs_renewal =
-      context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !cuts_.is_freezing() && !stops_.is_frozen();
+      !cuts_.is_freezing() &&
+      (has_new_revocation || (context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !stops_.is_frozen()));
   if (controllers.empty() ||
       (controllers == record.controllers && !needs_renewal &&
        std::ranges::all_of(controllers, [this](NodeId node) { return has_working_member(node); }))) {
@@ -164,8 +168,18 @@ Future<> ControllerSelector::adjust_controllers() {
     }
     next_repair_time_ = context_.clock.now() + kMinRepairInterval;
   }
+  if (has_new_revocation) {
+    co_await context_.broadcaster.publish();  // Each new member starts with the list.
+  }
   co_await context_.writer.replace_ensemble(std::move(controllers));
   first_valid_round_ = std::numeric_limits<uint64_t>::max();
+  RecordWriter::Mutation record_hash = [revocation_hash](ClusterRecord& next_record) -> Result<> {
+    next_record.ensemble_revocation_hash = revocation_hash;
+    return Ok{};
+  };
+  if (has_new_revocation) {
+    co_await context_.writer.update(std::move(record_hash)).as_result();  // After a failure, the renewal is repeated.
+  }
   co_await context_.broadcaster.publish();
   first_valid_round_ = context_.monitor.get_round() + 1;
   co_return Ok{};
