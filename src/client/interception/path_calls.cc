@@ -9,6 +9,7 @@
 
 #include "client/interception/bounce_buffer.h"
 #include "client/interception/space_pointers.h"
+#include "client/space/region_protection.h"
 
 namespace floe {
 namespace {
@@ -59,6 +60,9 @@ std::optional<long> run_path_call(SystemCall call) {
     return enter_kernel(call);
   }
   auto* const destination = call.get_pointer<std::byte>(signature->result_index);
+  if (is_in_read_only_region(destination)) {
+    return -EFAULT;
+  }
   call.arguments[signature->result_index] = reinterpret_cast<long>(next_copy);
   const long result = enter_kernel(call);
   if (result == 0) {

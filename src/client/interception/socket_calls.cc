@@ -9,6 +9,7 @@
 #include "client/interception/bounce_buffer.h"
 #include "client/interception/readable_memory.h"
 #include "client/interception/space_pointers.h"
+#include "client/space/region_protection.h"
 
 namespace floe {
 namespace {
@@ -22,7 +23,8 @@ long receive_address(SystemCall call, size_t index, CallRunner run_call) {
   if (address == nullptr || address_size == nullptr || (!is_in_space(address) && !is_in_space(address_size))) {
     return run_call(call);
   }
-  if (!is_readable(address_size, sizeof(*address_size))) {
+  if (!is_readable(address_size, sizeof(*address_size)) || is_in_read_only_region(address) ||
+      is_in_read_only_region(address_size)) {
     return -EFAULT;
   }
   sockaddr_storage private_address{};
@@ -54,6 +56,10 @@ long transfer_message(SystemCall call, CallRunner run_call) {
   }
   if (!has_metadata_in_space(*original)) {
     return run_call(call);
+  }
+  if (call.number == SYS_recvmsg && (is_in_read_only_region(original) || is_in_read_only_region(original->msg_name) ||
+                                     is_in_read_only_region(original->msg_control))) {
+    return -EFAULT;
   }
   msghdr message = *original;
   sockaddr_storage private_address{};

@@ -12,6 +12,7 @@
 #include "client/interception/readable_memory.h"
 #include "client/interception/socket_calls.h"
 #include "client/interception/space_pointers.h"
+#include "client/space/region_protection.h"
 
 namespace floe {
 namespace {
@@ -120,7 +121,8 @@ long transfer_segments(SystemCall call, const IoSignature& signature, std::span<
     if (segment.iov_len > SSIZE_MAX) {
       return -EINVAL;
     }
-    if (!is_readable(segment.iov_base, std::min(segment.iov_len, kMaxCheckedSegmentSize))) {
+    if (!is_readable(segment.iov_base, std::min(segment.iov_len, kMaxCheckedSegmentSize)) ||
+        (signature.is_input && segment.iov_len > 0 && is_in_read_only_region(segment.iov_base))) {
       return -EFAULT;
     }
     total_size = std::min(total_size + segment.iov_len, kMaxCallSize);
@@ -170,6 +172,9 @@ long transfer_messages(const SystemCall& call, bool is_input) {
                has_segment_in_space(make_segments(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen));
       })) {
     return enter_kernel(call);
+  }
+  if (is_in_read_only_region(messages.data())) {
+    return -EFAULT;
   }
   const bool waits_for_one = is_input && ((call.arguments[3] & MSG_WAITFORONE) != 0 || call.arguments[4] != 0);
   long flags = call.arguments[3] & ~long{MSG_WAITFORONE};

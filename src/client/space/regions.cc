@@ -55,6 +55,7 @@ Result<> list_regions(floe_client* client, floe_region_visitor visit, void* user
 Result<> delete_region(floe_client* client, const char* name) {
   FLOE_RETURN_IF_ERROR(check_not_null(client, "client"));
   FLOE_RETURN_IF_ERROR(check_not_null(name, "name"));
+  FLOE_RETURN_IF_ERROR(client->protection.check_deletable(name));
   const wire::DeleteRegionRequestT request{.name = name};
   return retry_while_unavailable([&] { return client->connection->call(request); });
 }
