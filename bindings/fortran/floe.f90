@@ -5,7 +5,7 @@
 ! the error's message, as a statement without STAT= does.
 module floe
   use, intrinsic :: iso_c_binding
-  use, intrinsic :: iso_fortran_env, only: error_unit, int8, int32, int64, output_unit, real32, real64
+  use, intrinsic :: iso_fortran_env, only: compiler_version, error_unit, int8, int32, int64, output_unit, real32, real64
   implicit none
   private
 
@@ -47,7 +47,9 @@ module floe
   end type
 
   ! Returns the transfers of `values`, in array element order, to or from a task. `values` is a section, with no vector
-  ! subscript, of a pointer or a target. The result stays valid for as long as that array.
+  ! subscript, of a pointer or a target. The result stays valid for as long as that array. The dummy is a pointer, so
+  ! that no compiler passes a temporary copy. With gfortran, floe_exchange refuses an array of components: see
+  ! is_component_array.
   interface floe_transfers
     module procedure list_int8_transfers, list_int32_transfers, list_int64_transfers, list_real32_transfers, &
       list_real64_transfers, list_complex32_transfers, list_complex64_transfers
@@ -76,6 +78,9 @@ module floe
   interface floe_should_save
     module procedure should_save_int32, should_save_int64
   end interface
+
+  ! The `task_index` of the one transfer that stands for an array of components.
+  integer(c_int32_t), parameter :: component_array_marker = -huge(0_c_int32_t)
 
   type, bind(c) :: array_layout
     type(c_ptr) :: element_type, shape
@@ -441,9 +446,42 @@ contains
     type(floe_task), intent(in) :: task
     type(floe_transfer) :: sends(:), receives(:)
     integer, intent(out), optional :: status
+    if (any(sends%task_index == component_array_marker) .or. any(receives%task_index == component_array_marker)) then
+      call report_status(c_report_invalid_argument('floe_transfers: gfortran does not pass the addresses of an array &
+        &of components or complex parts; list its elements, as in [(floe_transfers(peer, cells(i)%u), i = 1, n)]' &
+        // c_null_char), status)
+      return
+    end if
     call report_status(c_exchange(task, sends, size(sends, kind=c_size_t), receives, size(receives, kind=c_size_t)), &
                        status)
   end subroutine
+
+  ! Whether gfortran describes `values` in units of a larger element, as it does cells%u, z%re, and a pointer to either.
+  ! It then passes the address of another component, or a wrong stride, by every kind of dummy array. The unit is the
+  ! `span` of its descriptor, which no intrinsic returns for an array of one element.
+  logical function is_component_array(values, element_size)
+    type(*), intent(in) :: values(..)
+    integer, intent(in) :: element_size
+    abstract interface
+      integer(c_intptr_t) function span_reader(array)
+        import :: c_intptr_t
+        type(*), intent(in) :: array(..)
+      end function
+    end interface
+    procedure(span_reader), pointer :: read_span
+    type(c_funptr), volatile :: address
+    is_component_array = index(compiler_version(), 'GCC') == 1 .and. rank(values) > 0 .and. size(values, kind=c_size_t) > 0
+    if (.not. is_component_array) return
+    address = c_funloc(get_descriptor_span)
+    call c_f_procpointer(address, read_span)
+    is_component_array = read_span(values) > element_size
+  end function
+
+  ! Since GCC 8, the span follows the address, the offset and two words of type information.
+  integer(c_intptr_t) function get_descriptor_span(descriptor) bind(c, name='')
+    integer(c_intptr_t), intent(in) :: descriptor(5)
+    get_descriptor_span = descriptor(5)
+  end function
 
   ! One transfer covers the leading dimensions that are contiguous, and then those that have one stride.
   function list_transfers(task_index, addresses, extents, element_size) result(transfers)
@@ -481,37 +519,37 @@ contains
   end function
 
   function list_int8_transfers(task_index, values) result(transfers)
-    integer(int8), target :: values(..)
+    integer(int8), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_int32_transfers(task_index, values) result(transfers)
-    integer(int32), target :: values(..)
+    integer(int32), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_int64_transfers(task_index, values) result(transfers)
-    integer(int64), target :: values(..)
+    integer(int64), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_real32_transfers(task_index, values) result(transfers)
-    real(real32), target :: values(..)
+    real(real32), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_real64_transfers(task_index, values) result(transfers)
-    real(real64), target :: values(..)
+    real(real64), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_complex32_transfers(task_index, values) result(transfers)
-    complex(real32), target :: values(..)
+    complex(real32), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
   function list_complex64_transfers(task_index, values) result(transfers)
-    complex(real64), target :: values(..)
+    complex(real64), pointer, intent(in) :: values(..)
     include 'floe_transfers.inc'
   end function
 
@@ -523,6 +561,11 @@ contains
     integer, intent(in) :: reduction
     integer, intent(out), optional :: status
     real(real64), allocatable, target :: elements(:)
+    if (any(shape(values, kind=c_size_t) < 0)) then
+      call report_status(c_report_invalid_argument('floe_allreduce: values is an assumed-size array; pass a section &
+        &with its last upper bound' // c_null_char), status)
+      return
+    end if
     allocate (elements(max(size(values, kind=c_size_t), 1_c_size_t)))
     call copy_elements(values, elements, is_packing=.true.)
     call flush_units()

@@ -3,12 +3,17 @@
     type(floe_transfer), allocatable :: transfers(:)
     ! Of the first element, and of its successor in each dimension.
     type(c_ptr) :: addresses(0:15)
-    integer :: d, k(0:15)
+    integer(c_size_t) :: k(0:15)
+    integer :: d
 
+    if (is_component_array(values, storage_size(values) / 8)) then
+      transfers = [floe_transfer(component_array_marker, c_null_ptr, 0, 0, 0)]
+      return
+    end if
     addresses = c_null_ptr
     do d = 0, merge(rank(values), -1, size(values, kind=c_size_t) > 0)
-      k = 1
-      if (d > 0) k(d) = int(min(2_c_size_t, size(values, d, kind=c_size_t)))
+      k(1:rank(values)) = lbound(values, kind=c_size_t)
+      if (d > 0) k(d) = min(k(d) + 1, ubound(values, d, kind=c_size_t))
       select rank (values)
       rank (0)
         addresses(d) = c_loc(values)

@@ -1,6 +1,7 @@
 """Conversions between NumPy arrays and ranges of bytes."""
 
 import ctypes
+import functools
 import math
 import operator
 from collections.abc import Sequence
@@ -21,6 +22,20 @@ def get_address(array: Array) -> int:
         return ctypes.addressof(ctypes.c_char.from_buffer(array.data))  # Cheaper than `array.ctypes`.
     except (TypeError, ValueError):  # Read-only, empty, in Fortran order, or of a type with no buffer format.
         return array.ctypes.data
+
+
+@functools.lru_cache(maxsize=256)
+def pack_dtype(dtype: "np.dtype[Any]") -> "np.dtype[Any]":
+    """Returns `dtype` with its fields adjacent and in order. A view of some fields has gaps where the others are."""
+    if dtype.subdtype is not None:
+        return np.dtype((pack_dtype(dtype.base), dtype.shape))
+    if dtype.names is None:
+        return dtype
+    return np.dtype([(name, pack_dtype(dtype[name])) for name in dtype.names])
+
+
+def has_gaps(dtype: "np.dtype[Any]") -> bool:
+    return dtype.names is not None and pack_dtype(dtype).itemsize != dtype.itemsize
 
 
 def check_dtype(dtype: DTypeLike) -> "np.dtype[Any]":

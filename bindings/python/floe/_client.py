@@ -10,7 +10,17 @@ from typing import Literal, Optional
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from floe._arrays import Array, Shape, check_dtype, check_shape, count_bytes, get_address, resolve_shape
+from floe._arrays import (
+    Array,
+    Shape,
+    check_dtype,
+    check_shape,
+    count_bytes,
+    get_address,
+    has_gaps,
+    pack_dtype,
+    resolve_shape,
+)
 from floe._errors import STOPPED_STATUS, Error, InvalidArgumentError
 from floe._layout import RegionInfo, decode_region, encode_layout
 from floe._library import (
@@ -43,6 +53,14 @@ def _check_contiguous(shared: Array) -> None:
 def _check_writable(shared: Array) -> None:
     if not shared.flags.writeable:
         raise InvalidArgumentError("the shared array is read-only")
+    if has_gaps(shared.dtype):  # They are padding only in the type with which the region was opened.
+        owner: object = shared
+        while isinstance(owner, (np.ndarray, np.void)):
+            owner = owner.base
+        if not isinstance(owner, RegionMemory) or owner.dtype != shared.dtype:
+            raise InvalidArgumentError(
+                f"the shared array is not contiguous: its dtype {shared.dtype} has gaps, and is not that of open_array"
+            )
 
 
 def _get_order(shared: Array) -> Literal["C", "F"]:
@@ -129,7 +147,7 @@ class Client:
             else library.floe_open_array_region(mapping.handle, encode_text(name), size, layout, ctypes.byref(region))
         )
         extents = resolve_shape(shape, element_type, region.size)
-        memory = RegionMemory(mapping, name, region, read_only)
+        memory = RegionMemory(mapping, name, region, read_only, element_type.base)
         return np.asarray(memory).view(element_type).reshape(extents, order=order)
 
     def delete_region(self, name: str) -> None:
@@ -151,6 +169,9 @@ class Client:
         copy = np.empty(shared.shape, shared.dtype, order) if out is None else out
         if copy.shape != shared.shape or copy.dtype != shared.dtype or not (copy.flags[order] and copy.flags.writeable):
             raise InvalidArgumentError(f"out must be writable, of shape {shared.shape}, {shared.dtype}, order {order}")
+        if out is not None and has_gaps(out.dtype):
+            out[...] = self.read(shared, timeout).astype(pack_dtype(out.dtype))
+            return out
         mapping.check_status(
             library.floe_read(
                 mapping.handle, get_address(shared), get_address(copy), copy.nbytes, _convert_timeout(timeout)

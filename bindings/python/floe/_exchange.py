@@ -9,7 +9,7 @@ from typing import Union
 
 import numpy as np
 
-from floe._arrays import Array
+from floe._arrays import Array, pack_dtype
 from floe._errors import InvalidArgumentError
 
 Transfers = Union[Mapping[int, Array], Iterable[tuple[int, Array]]]
@@ -43,7 +43,8 @@ def _encode_strides(task_index: int, address: int, shape: _Integers, strides: _I
 _encode_cached_strides = functools.lru_cache(maxsize=256)(_encode_strides)
 
 
-def _encode_transfers(transfers: list[tuple[int, Array]], name: str) -> bytes:
+def _encode_transfers(transfers: list[tuple[int, Array]], name: str, staged: list[tuple[Array, Array]]) -> bytes:
+    """Appends to `staged` each view whose fields are not packed, with the packed array that is transferred for it."""
     parts = []
     for task_index, view in transfers:
         if not isinstance(view, np.ndarray) or view.dtype.hasobject:
@@ -52,6 +53,9 @@ def _encode_transfers(transfers: list[tuple[int, Array]], name: str) -> bytes:
             raise InvalidArgumentError(f"receives has a read-only array for task {task_index}")
         if not 0 <= operator.index(task_index) < 2**32:
             raise InvalidArgumentError(f"{name} names task {task_index}")
+        if view.dtype.names is not None and pack_dtype(view.dtype) != view.dtype:
+            staged.append((view, np.empty(view.shape, pack_dtype(view.dtype))))
+            view = staged[-1][1]
         parts.append(_encode_view(task_index, view))
     return b"".join(parts)
 
@@ -63,9 +67,12 @@ def _list_transfers(transfers: Transfers) -> list[tuple[int, Array]]:
 class Exchange:
     """The arguments of `Task.exchange`, converted once for any number of calls. It keeps its arrays alive."""
 
-    __slots__ = ("_arguments", "_views")
+    __slots__ = ("_arguments", "_staged_receives", "_staged_sends", "_views")
 
     def __init__(self, sends: Transfers = (), receives: Transfers = ()) -> None:
         self._views = (_list_transfers(sends), _list_transfers(receives))
-        sent, received = _encode_transfers(self._views[0], "sends"), _encode_transfers(self._views[1], "receives")
+        self._staged_sends: list[tuple[Array, Array]] = []
+        self._staged_receives: list[tuple[Array, Array]] = []
+        sent = _encode_transfers(self._views[0], "sends", self._staged_sends)
+        received = _encode_transfers(self._views[1], "receives", self._staged_receives)
         self._arguments = (sent, len(sent) // _TRANSFER.size, received, len(received) // _TRANSFER.size)

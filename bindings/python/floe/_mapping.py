@@ -28,8 +28,9 @@ class Handle:
 class RegionMemory:
     """The base object of a region's arrays."""
 
-    def __init__(self, mapping: "Mapping", name: str, region: RegionStruct, is_read_only: bool) -> None:
+    def __init__(self, mapping: "Mapping", name: str, region: RegionStruct, is_read_only: bool, dtype: object) -> None:
         self.name = name
+        self.dtype = dtype
         self.address = region.address
         self.__array_interface__ = {
             "version": 3,

@@ -78,7 +78,11 @@ class Task:
             sends = Exchange(sends, receives)
         elif receives:
             raise InvalidArgumentError("an Exchange has its own receives")
+        for view, packed in sends._staged_sends:
+            packed[...] = view
         check_status(library.floe_exchange(self._get_address(), *sends._arguments))
+        for view, packed in sends._staged_receives:
+            view[...] = packed
 
     @overload
     def allreduce(self, values: float, reduction: Reduction = Reduction.SUM) -> float:
