@@ -141,16 +141,17 @@ int count_open_datasets() {
 bool flush_datasets(std::set<std::string>& flushed_paths) {
   bool are_all_flushed = true;
   for (const NetcdfLibrary& library : get_libraries()) {
-    int remaining_count = library.count_datasets == nullptr ? INT_MAX : library.count_datasets();
-    for (int index = 1; index <= INT_MAX >> 16 && remaining_count > 0; ++index) {
-      int format = 0;
-      int mode = 0;
-      if (library.get_format(index << 16, &format, &mode) != 0) {
-        continue;
+    // The sync of a parallel file is collective, and its ncid may differ between the ranks. So they go by path.
+    std::set<std::tuple<std::string, int, int, int>> datasets;
+    const int dataset_count = library.count_datasets == nullptr ? INT_MAX : library.count_datasets();
+    for (int index = 1; index <= INT_MAX >> 16 && std::ssize(datasets) < dataset_count; ++index) {
+      if (int format = 0, mode = 0; library.get_format(index << 16, &format, &mode) == 0) {
+        datasets.emplace(get_dataset_path(library, index << 16), index << 16, format, mode);
       }
-      --remaining_count;
-      if (sync_dataset(library, index << 16, format, mode)) {
-        flushed_paths.insert(get_dataset_path(library, index << 16));
+    }
+    for (const auto& [path, dataset, format, mode] : datasets) {
+      if (sync_dataset(library, dataset, format, mode)) {
+        flushed_paths.insert(get_dataset_path(library, dataset));  // The sync may have created the file.
       } else {
         are_all_flushed = false;
       }
