@@ -51,6 +51,10 @@ void resolve_program_files(wire::RunJobRequestT& request) {
 /// Copies to `request` what a child of this process would inherit.
 Result<> copy_process_attributes(wire::RunJobRequestT& request) {
   request.environment = get_environment();
+  // A task on a node that is cut off is suspended with its locks, which would fail its successor.
+  if (std::getenv("HDF5_USE_FILE_LOCKING") == nullptr) {
+    request.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
+  }
   request.working_directory = std::filesystem::current_path();
   const Result<DirectoryIdentity> directory = identify_directory(request.working_directory);
   FLOE_RETURN_IF_ERROR(directory);
@@ -158,7 +162,8 @@ Report report_job_end(const ClusterDirectory& cluster, const wire::JobSummaryT& 
 /// Pauses the job, and fetches its remaining output. It may have ended instead.
 Result<wire::JobSummaryT> pause_watched_job(const ClusterDirectory& cluster, const std::string& name,
                                             WatchOptions watch) {
-  const wire::ControlJobRequestT request{.name = name, .action = wire::JobAction::kPause};
+  const wire::ControlJobRequestT request{
+      .name = name, .action = wire::JobAction::kPause, .attachment_id = watch.attachment_id};
   const Result<wire::JobSummaryT> paused = ClusterClient(cluster).call<wire::JobSummaryT>(
       request, {.activity = "pausing job " + name, .reply_timeout = kForever});
   watch.should_stop = [](const wire::JobSummaryT& /*job*/) { return true; };
@@ -180,7 +185,8 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
                                  .cursor = options.first_cursor,
                                  .include_output = options.consume_output != nullptr,
                                  .is_attached = job_id.has_value(),
-                                 .job_id = job_id.value_or(0)};
+                                 .job_id = job_id.value_or(0),
+                                 .attachment_id = options.attachment_id};
   std::optional<TimePoint> reconnection_deadline;
   while (true) {
     const Result<wire::WatchJobReplyT> reply = client.call<wire::WatchJobReplyT>(
@@ -219,6 +225,10 @@ Result<wire::JobSummaryT> watch_job(const ClusterDirectory& cluster, const std::
     if (request.include_output && (reply->has_more_output || (is_paused && !reply->output.empty()))) {
       continue;
     }
+    if (has_ended(job) && options.attachment_id != 0) {
+      std::ignore =
+          client.call<wire::WatchJobReplyT>(request, {.is_idempotent = true, .reply_timeout = kWatchReplyTimeout});
+    }
     if (has_ended(job) || (options.should_stop && options.should_stop(job))) {
       return job;
     }
@@ -248,12 +258,19 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   if (!started) {
     return report_call_error(started.error());
   }
+  if (has_ended(*started) && !request.allocation_id.empty()) {
+    fmt::print(stderr,
+               "floe: job {0} has already ended, and is not run again; "
+               "`floe remove {0}` allows that\n",
+               request.name);
+  }
   if (options.is_background) {
     return report_job(*started);
   }
   std::ostream& standard_output = options.is_json ? std::cerr : std::cout;
   uint64_t lost_byte_count = 0;
   WatchOptions watch{.attached_job_id = started->id, .first_cursor = started->reader_cursor};
+  watch.attachment_id = request.attachment_id = started->attachment_id;
   watch.consume_output = [&](const wire::OutputChunkT& chunk) {
     print_chunk(chunk, standard_output);
     lost_byte_count += chunk.is_stderr && !std::cerr ? chunk.text.size() : 0;
@@ -262,6 +279,9 @@ Result<Report> run_job(const ClusterDirectory& cluster, RunOptions options) {
   watch.check_reply = [&](const wire::WatchJobReplyT& reply) -> Result<> {
     cursor = reply.next_cursor;
     lost_byte_count += reply.dropped_byte_count;
+    if (reply.must_repeat_run) {  // If this fails, as in a frozen cluster, the next reply asks again.
+      std::ignore = ClusterClient(cluster).call<wire::JobSummaryT>(request, {.is_idempotent = true});
+    }
     if (!standard_output) {
       return make_system_error("cannot write the output of job {}, which is not cancelled", request.name);
     }

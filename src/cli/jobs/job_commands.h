@@ -34,6 +34,8 @@ struct WatchOptions {
   Duration retry_timeout = kForever;
   /// The offset in the output from which to fetch.
   uint64_t first_cursor = 0;
+  /// As in WatchJobRequest.
+  uint64_t attachment_id = 0;
 };
 
 /// Follows a job until it is done, failed or interrupted, across restores and the loss of nodes. Fails if no node runs,

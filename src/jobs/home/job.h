@@ -109,10 +109,21 @@ class Job : public AsyncScope {
   }
   void request_rebalance();
 
-  /// Whether `request` is this job's command in a later allocation, and no other allocation still runs the job.
+  /// Whether `request` is this job's command in a later allocation, and no other allocation still runs the job. For a
+  /// job that has finished: whether it is a requeued command, or the first that can report the result.
   bool can_continue_as(const wire::RunJobRequestT& request) const;
-  /// Resumes the job on the nodes of that request. Fails with kUnavailable if the caller must try again.
+  /// Resumes an unfinished job on the nodes of that request. Fails with kUnavailable if the caller must try again.
   Result<> continue_in_allocation(wire::RunJobRequestT request);
+  /// Fails if `attachment_id` is that of a command which a later one has replaced.
+  Result<> check_attachment(uint64_t attachment_id) const;
+  /// Handles a request of the attached reader, which has consumed the output before `cursor`.
+  void handle_reader_request(uint64_t attachment_id, uint64_t cursor);
+  void mark_command_interrupted() { record_.is_command_interrupted = true; }
+  /// For `floe resume`: the job no longer waits for the command of its allocation, unless that still runs.
+  void detach_command();
+  /// Pauses a restored job of an allocation, which may have ended since the cut, until its command confirms or replaces
+  /// it.
+  static void await_command(wire::JobRecordT& record);
 
   /// Unknown for a job that was loaded from a cut.
   const std::optional<TimePoint>& get_creation_time() const { return creation_time_; }
@@ -271,6 +282,8 @@ class Job : public AsyncScope {
   void resume_with_reader();
   /// Makes that pause final.
   void clear_allocation_reason();
+  /// For a change of the allocation that no command would repeat after a rollback.
+  void request_checkpoint_before_launch();
 
   // job_barrier.cc: rounds.
   void start_round();
@@ -382,6 +395,8 @@ class Job : public AsyncScope {
   void end_save_attempt();
   /// Removes the output since the last save of ranks that have ended.
   void truncate_output();
+  /// Adds to the last save what the filters of its ranks have written as they ended.
+  void extend_saved_output();
   /// Whether the ranks must wait for `measure_saved_files`, which gives later cuts the sizes of the append-only files.
   bool must_measure_saved_files() const;
   Future<> measure_saved_files();

@@ -317,6 +317,7 @@ Future<> JobHome::restore_jobs(Buffer snapshot, bool is_paused, std::optional<st
     // A job that was saved before its group's last rollback is treated as one of an earlier generation.
     const bool is_older = std::exchange(record.rollback_version, rollback_version) < rollback_version;
     apply_recorded_state(record, cluster_.find_recorded_job_state(group, record.id));
+    Job::await_command(record);
     if (is_rollback) {
       record.output_restores.emplace_back(messenger_.get_generation() | rollback_version << 32,
                                           record.output ? OutputLog(*record.output).get_end_offset() : 0);

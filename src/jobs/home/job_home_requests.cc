@@ -92,6 +92,7 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
   }
   if (is_resume) {
     if (record.state == JobState::kPaused) {
+      job.detach_command();
       job.resume_job(action == wire::JobAction::kResumeAcceptingProgram);
     } else {
       job.withdraw_pause();
@@ -104,6 +105,11 @@ Result<bool> apply_action(Job& job, wire::JobAction action, bool is_started) {
                       record.saves->failure);
   }
   job.request_pause();
+  if (is_started && record.state == JobState::kPaused && record.request->replaces_processes && record.saves &&
+      !record.saves->failure.empty()) {
+    return make_error(ErrorCode::kConflict, "job '{}' is paused, but has lost its work since its last save: {}",
+                      record.request->name, record.saves->failure);
+  }
   return record.state == JobState::kPaused;
 }
 
@@ -146,9 +152,20 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
   co_await check_not_superseded(find_job(request.request->name), request.id);
   co_await check_accepting(request.request->name);
   co_await validate_run_nodes(*request.request, cluster_.get_task_hosts(), cluster_.get_default_task_hosts().size());
-  if (Job* job = find_job(request.request->name); job != nullptr && job->can_continue_as(*request.request)) {
-    co_await job->continue_in_allocation(*request.request);
+  if (Job* job = find_job(request.request->name);
+      job != nullptr && std::ranges::count(job->get_record().applied_request_ids, request.id) > 0) {
     co_return co_await confirm_job(*job);
+  } else if (job != nullptr && job->can_continue_as(*request.request)) {
+    co_await job->continue_in_allocation(*request.request);
+    job->record_request(request.id, false);
+    co_return co_await confirm_job(*job);
+  }
+  if (request.request->attachment_id != 0) {
+    co_return make_error(ErrorCode::kConflict, "another command has replaced or continued job '{}'",
+                         request.request->name);
+  }
+  if (!request.request->allocation_id.empty()) {
+    request.request->attachment_id = std::max<int64_t>(request.request->submission_unix_seconds, 1);
   }
   co_await cluster_.check_new_job(*request.request);
   std::vector<uint64_t> inherited_ids = list_inherited_request_ids(find_job(request.request->name));
@@ -172,6 +189,7 @@ Future<wire::JobSummaryT> JobHome::create_job(wire::CreateJobRequestT request) {
 Future<wire::JobSummaryT> JobHome::confirm_job(Job& job) {
   wire::JobSummaryT summary = summarize_for_user(job.get_record());
   summary.reader_cursor = job.get_output().get_end_offset() - job.get_output().get_unread_size();
+  summary.attachment_id = job.get_record().request->attachment_id;
   Future<> pending_recording = job.record_state();
   const Result<> location = co_await job.record_location().as_result();
   const Result<> recording = co_await pending_recording.as_result();
@@ -238,6 +256,10 @@ Future<wire::JobSummaryT> JobHome::control_job(wire::ControlJobRequestT request)
         (job->get_record().is_removed && !is_recorded(job))) {
       co_return make_not_found_error(request.name);
     }
+    co_await job->check_attachment(request.attachment_id);
+    if (request.attachment_id != 0) {
+      job->mark_command_interrupted();
+    }
     const bool is_resume =
         request.action == wire::JobAction::kResume || request.action == wire::JobAction::kResumeAcceptingProgram;
     if (is_resume && !job_id && !is_recorded(job) && job->is_pausing()) {
@@ -294,8 +316,10 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
     const std::vector<wire::OutputRestore>& restores = job->get_record().output_restores;
     request.cursor = std::min({request.cursor, output.get_end_offset(),
                                request.has_restores ? find_common_offset(request.restores, restores) : UINT64_MAX});
-    if (std::exchange(request.is_attached, false) && request.job_id == job->get_record().id) {
-      job->advance_reader(request.cursor);
+    const bool is_same_job = request.job_id == job->get_record().id;
+    co_await job->check_attachment(is_same_job ? request.attachment_id : 0);
+    if (std::exchange(request.is_attached, false) && is_same_job) {
+      job->handle_reader_request(request.attachment_id, request.cursor);
     }
     const bool has_output = request.include_output && request.cursor < job->get_readable_output_end();
     if (has_output || job->get_record().state != JobState::kRunning || clock_.now() >= deadline) {
@@ -303,6 +327,7 @@ Future<wire::WatchJobReplyT> JobHome::watch_job(wire::WatchJobRequestT request) 
       reply.job = std::make_unique<wire::JobSummaryT>(summarize_for_user(job->get_record()));
       reply.next_cursor = request.cursor;
       reply.restores = restores;
+      reply.must_repeat_run = is_same_job && request.attachment_id > job->get_record().request->attachment_id;
       if (has_output) {
         output.read_output(request.cursor, reply, job->get_readable_output_end());
       }

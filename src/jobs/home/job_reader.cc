@@ -29,7 +29,7 @@ void Job::set_reader_connected(bool is_connected) {
   } else {
     reader_timer_.start(kReconnectTimeout, [this] {
       // A requeued command continues at the cursor, however long it has waited for its allocation.
-      if (record_.request->allocation_id.empty() || !can_resume(record_.state)) {
+      if (record_.request->allocation_id.empty() || record_.is_result_reported) {
         output_.set_reader_cursor(std::nullopt);
       }
     });
