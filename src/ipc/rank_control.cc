@@ -12,6 +12,7 @@
 
 #include "base/system_error.h"
 #include "ipc/mapped_memory.h"
+#include "ipc/rank_directory.h"
 
 namespace floe::ipc {
 
@@ -67,6 +68,7 @@ std::vector<std::string> load_flushed_paths(const RankControl& control) {
 Result<> empty_directory(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::create_directory(directory, error);  // The rank may have removed it.
+  make_directories_writable(directory);
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;) {
     if (std::filesystem::remove_all(entry->path(), error); !error) {
       entry.increment(error);

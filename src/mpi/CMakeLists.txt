@@ -1,7 +1,8 @@
-floe_add_library(floe_mpi floe_client)
+floe_add_library(floe_mpi floe_client floe_linux)
 
 # The programs that load it are not built with a sanitizer.
 add_library(floe_preload MODULE preload_main.cc)
+target_include_directories(floe_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(floe_preload PRIVATE -fno-sanitize=all -fno-exceptions)
 target_link_options(floe_preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
 set_target_properties(floe_preload PROPERTIES OUTPUT_NAME floe.preload

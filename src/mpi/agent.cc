@@ -1,16 +1,19 @@
 #include "mpi/agent.h"
 
 #include <absl/strings/numbers.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <cmath>
 #include <csignal>
 #include <cstring>
+#include <random>
 #include <thread>
 
 #include "client/client.h"
 #include "ipc/process_tree.h"
 #include "ipc/rank_directory.h"
+#include "mpi/output_filters.h"
 #include "wire/task_protocol.h"
 
 namespace floe::mpi {
@@ -35,6 +38,13 @@ constexpr Duration kRankExitTimeout = 10s;
 /// How long ranks may run on after the last change of their restart files. Ranks that have acted on the signal in
 /// different steps may wait for each other forever.
 constexpr Duration kSignalStallTimeout = 10min;
+/// A handler that the program replaces later, such as that of MPICH, may have consumed the signal.
+constexpr Duration kSignalRepeatInterval = 2s;
+/// How long a stop waits for a better receiver than a shell that the signal may kill.
+constexpr Duration kShellSignalDelay = 30s;
+/// How long a save waits for the filters of a rank that waits, and of one that has ended.
+constexpr Duration kFilterIdleTimeout = 2s;
+constexpr Duration kFilterExitTimeout = 10s;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -43,10 +53,21 @@ Duration get_time_to_multiple(Duration period) {
   return period - std::chrono::system_clock::now().time_since_epoch() % period;
 }
 
-uint64_t get_token() {
-  uint64_t token = 0;
-  const char* text = std::getenv(kTaskTokenVariable);
-  return text != nullptr && absl::SimpleAtoi(text, &token) ? token : 0;
+uint64_t get_number_variable(const char* name) {
+  uint64_t number = 0;
+  const char* text = std::getenv(name);
+  return text != nullptr && absl::SimpleAtoi(text, &number) ? number : 0;
+}
+
+uint64_t get_token() { return get_number_variable(kTaskTokenVariable); }
+
+/// Takes the exit statuses of adopted processes, such as those of `system("command &")`.
+void reap_orphans(std::initializer_list<pid_t> child_ids) {
+  for (siginfo_t info{}; ::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0 &&
+                         std::ranges::count(child_ids, info.si_pid) == 0;
+       info = {}) {
+    ::waitpid(info.si_pid, nullptr, 0);
+  }
 }
 
 double to_flag(bool value) { return value ? 1 : 0; }
@@ -67,23 +88,82 @@ void Agent::prepare_launch(const AgentGroup& group, uint64_t job_step) {
   if (is_first_of_host) {
     ipc::remove_unused_rank_directories();
   }
-  Result<> result = rank_.create_directory(launch.get_directory(group.get_rank()), launch.get_rank_variables());
-  if (result) {
-    result = store_.open_region(fmt::format("mpi-{}-{}", std::getenv(kJobNameVariable), std::getenv(kJobIdVariable)),
-                                job_step);
-  }
-  if (!result) {
-    failure_ = fmt::format("could not be started: {}", result.error().message);
-  }
-  if (!group.select_text(failure_).empty()) {
-    fail_job(group);
-  }
+  const auto fail_unless = [&](const Result<>& result) {
+    failure_ = result ? "" : fmt::format("could not be started: {}", result.error().message);
+    if (!group.select_text(failure_).empty()) {
+      fail_job(group);
+    }
+  };
+  fail_unless(store_.open_region(fmt::format("mpi-{}-{}", std::getenv(kJobNameVariable), std::getenv(kJobIdVariable)),
+                                 job_step));
+  fail_unless(create_directory(group));
   // On a thread, so that a cut need not wait for the disks.
-  unpacking_ = std::async(std::launch::async, [this, &launch, is_first_of_host] {
-    return store_.unpack_save(rank_.get_restart_directory(), launch.get_directory(launch.get_host_rank()),
-                              is_first_of_host);
+  unpacking_ = std::async(std::launch::async, [this, is_first_of_host] {
+    return store_.unpack_save(rank_.get_restart_directory(), get_shared_copy(), is_first_of_host);
   });
   call_estimator_.record_step_start(get_time());
+}
+
+Result<> Agent::create_directory(const AgentGroup& group) {
+  while (true) {
+    launch_->set_directory_id(get_number_variable(kJobIdVariable) + store_.get_header().directory_number);
+    Result<> result = rank_.create_directory(launch_->get_directory(group.get_rank()), launch_->get_rank_variables());
+    const std::string conflict =
+        group.select_text(result.has_error(ErrorCode::kConflict) ? result.error().message : "");
+    if (conflict.empty()) {
+      return result;
+    }
+    std::array values{to_flag(store_.contains_text(launch_->get_directory_prefix())),
+                      group.get_rank() == 0 ? static_cast<double>(std::random_device()() % UINT16_MAX) : 0};
+    group.reduce_to_maximum(values);
+    if (values[0] != 0) {
+      return make_error(ErrorCode::kConflict, "its restart files contain the path of their directory, and {}",
+                        conflict);
+    }
+    store_.set_directory_number(static_cast<uint16_t>(values[1]));
+  }
+}
+
+std::filesystem::path Agent::get_shared_copy() const {
+  return launch_->get_directory(launch_->get_host_rank()) / kSharedDirectoryName;
+}
+
+std::vector<RestartFile> Agent::list_rank_files() const {
+  Result<std::vector<RestartFile>> files = list_restart_files(rank_.get_restart_directory(), get_shared_copy());
+  return files ? *std::move(files) : std::vector<RestartFile>();
+}
+
+bool Agent::has_written_files() const {
+  std::vector<RestartFile> files = list_rank_files();
+  std::vector<RestartFile> earlier_files = files_at_signal_;
+  // Through its link, a rank that saves only to files of its own also sees what the others have written.
+  if (has_shared_link(rank_.get_restart_directory(), get_shared_copy()) && !store_.has_shared_files() &&
+      !std::ranges::all_of(earlier_files, &RestartFile::is_shared)) {
+    std::erase_if(files, std::mem_fn(&RestartFile::is_shared));
+    std::erase_if(earlier_files, std::mem_fn(&RestartFile::is_shared));
+  }
+  return !files.empty() && files != earlier_files;
+}
+
+Result<> Agent::keep_final_files(const AgentGroup& group) const {
+  const std::filesystem::path& directory = rank_.get_restart_directory();
+  Result<std::vector<RestartFile>> files = list_restart_files(directory, get_shared_copy());
+  if (!files) {  // The rank has removed its directory, or has left a socket there.
+    return Ok{};
+  }
+  std::vector<RestartFile> earlier_files = files_at_start_;
+  if (has_shared_link(directory, get_shared_copy()) && launch_->get_host_rank() != group.get_rank()) {
+    std::erase_if(*files, std::mem_fn(&RestartFile::is_shared));
+    std::erase_if(earlier_files, std::mem_fn(&RestartFile::is_shared));
+  }
+  const bool has_new_file = std::ranges::any_of(*files, [&](const RestartFile& file) {
+    const auto earlier = std::ranges::lower_bound(earlier_files, file.path, {}, &RestartFile::path);
+    return !S_ISDIR(file.mode) && (earlier == earlier_files.end() || *earlier != file);
+  });
+  return has_new_file ? copy_restart_files(directory, *files,
+                                           fmt::format("floe-restart-{}-{}/{}", std::getenv(kJobNameVariable),
+                                                       std::getenv(kJobIdVariable), group.get_rank()))
+                      : Ok{};
 }
 
 void Agent::release_rank(const Result<>& result) {
@@ -96,13 +176,28 @@ void Agent::release_rank(const Result<>& result) {
 }
 
 void Agent::record_failure(std::string failure, bool is_own) {
-  if (failure_.empty()) {
+  constexpr uint64_t kTimeMask = (uint64_t{1} << 36) - 1;
+  if (failure_.empty() || (is_own && failure_order_ > kTimeMask)) {
     failure_ = std::move(failure);
     // The clocks of machines are usually within a few milliseconds, and only the choice of a message depends on them.
-    constexpr uint64_t kTimeMask = (uint64_t{1} << 36) - 1;
     const uint64_t milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
     failure_order_ = is_own ? milliseconds & kTimeMask : kTimeMask + 1;
   }
+}
+
+std::string Agent::find_launcher_failure() {
+  if (std::string failure = rank_.find_launcher_failure(); !failure.empty()) {
+    return failure;
+  }
+  const int status = launch_->poll_status().value_or(0);
+  return status == 0 ? "" : fmt::format("ran {}, which {}", launch_->get_process_name(), describe_status(status));
+}
+
+std::vector<SignalReceiver> Agent::list_signal_receivers() const {
+  return rank_.get_process_id() == 0
+             ? std::vector<SignalReceiver>()
+             : find_signal_receivers(rank_.get_process_id(), options_.save_signal,
+                                     stop_time_ && get_time() - *stop_time_ > kShellSignalDelay);
 }
 
 void Agent::handle_rank_exit(int status) {
@@ -110,8 +205,7 @@ void Agent::handle_rank_exit(int status) {
   if (!options_.save_check.empty()) {
     verdict_ = run_save_check(options_.save_check, rank_.get_environment(), status, was_signaled);
   } else {
-    const auto files = was_signaled ? list_restart_files(rank_.get_restart_directory()) : files_at_signal_;
-    verdict_ = judge_exit(status, was_signaled, files && *files != files_at_signal_);
+    verdict_ = judge_exit(status, was_signaled, was_signaled && has_written_files());
   }
   if (verdict_->kind == Verdict::Kind::kFinished) {
     rank_.release_proxy();
@@ -129,20 +223,19 @@ void Agent::poll_processes() {
   if (const Result<> result = rank_.start_if_requested(options_.program, options_.arguments); !result) {
     record_failure(fmt::format("could not be started: {}", result.error().message), true);
   }
-  if (const std::optional<int> status = rank_.poll_status(); status && !verdict_) {
+  const std::optional<int> status = rank_.poll_status();
+  // After the signal, the job returns to its last save instead.
+  if (std::string failure = find_launcher_failure();
+      !failure.empty() && (options_.save_signal == 0 || !request_time_)) {
+    record_failure(std::move(failure), rank_.has_aborted());
+  }
+  if (status && !verdict_) {
     handle_rank_exit(*status);
   }
-  // Ranks that save on a signal may exit without MPI_Finalize, which their verdicts then judge.
-  const bool are_ranks_exiting = options_.save_signal != 0 && (request_time_ || exit_deadline_);
-  if (const std::optional<int> status = launch_->poll_status(); status.value_or(0) != 0 && !are_ranks_exiting) {
-    record_failure(fmt::format("ran {}, which {}", launch_->get_process_name(), describe_status(*status)), false);
-  }
-  if (options_.save_signal != 0 && !can_receive_signal_ && !verdict_) {
-    can_receive_signal_ = !rank_.list_signal_receivers(options_.save_signal).empty();
-  }
+  reap_orphans({rank_.get_process_id(), launch_->get_process_id()});
   if (options_.save_signal != 0 && request_time_) {
-    if (const auto files = list_restart_files(rank_.get_restart_directory()); files && *files != polled_files_) {
-      polled_files_ = *files;
+    if (std::vector<RestartFile> files = list_rank_files(); files != polled_files_) {
+      polled_files_ = std::move(files);
       file_change_time_ = get_time();
     }
   }
@@ -168,35 +261,39 @@ Agent::Round Agent::describe_state(const floe_task& task) {
   const auto call_count = static_cast<double>(get_call_count());
   const uint64_t step_index =
       options_.save_signal != 0 ? store_.get_header().step_index : rank_.get_control().step_index.load();
-  return {.is_stop_requested = to_flag(floe_should_yield(&task) != 0),
-          .has_failed = to_flag(!failure_.empty()),
-          .is_unpacking = to_flag(unpacking_.valid()),
-          .has_daemon_commands = to_flag(launch_->has_daemon_commands()),
-          .is_starting = to_flag(!rank_.has_started()),
-          .is_running = to_flag(!verdict_ && !has_completed_save()),
-          .has_completed_save = to_flag(has_completed_save()),
-          .is_unfinished = to_flag(!has_finished || !launch_->poll_status()),
-          .has_exited_early = to_flag(verdict_ && !has_finished),
-          .has_exited = to_flag(verdict_.has_value()),
-          .has_timed_out = to_flag(exit_deadline_ && get_time() > *exit_deadline_),
-          .has_unchanged_files = to_flag(!file_change_time_),
-          .negated_min_idle_seconds = file_change_time_ ? -to_seconds(get_time() - *file_change_time_) : -HUGE_VAL,
-          .max_call_count = call_count,
-          .negated_min_call_count = -call_count,
-          .negated_min_step_index = -static_cast<double>(step_index)};
+  return {
+      .is_stop_requested = to_flag(floe_should_yield(&task) != 0),
+      .has_failed = to_flag(!failure_.empty()),
+      .is_unpacking = to_flag(unpacking_.valid()),
+      .has_daemon_commands = to_flag(launch_->has_daemon_commands()),
+      .is_starting = to_flag(!rank_.has_started()),
+      .is_running = to_flag(!verdict_ && !has_completed_save()),
+      .has_completed_save = to_flag(has_completed_save()),
+      .is_unfinished = to_flag(!has_finished || !launch_->poll_status()),
+      .has_exited_early = to_flag(verdict_ && !has_finished),
+      .has_exited = to_flag(verdict_.has_value()),
+      .must_abandon_save = to_flag((exit_deadline_ && get_time() > *exit_deadline_) ||
+                                   (options_.save_signal != 0 && request_time_ && !find_launcher_failure().empty())),
+      .negated_min_idle_seconds = file_change_time_ ? -to_seconds(get_time() - *file_change_time_) : -HUGE_VAL,
+      .max_call_count = call_count,
+      .negated_min_call_count = -call_count,
+      .negated_min_step_index = -static_cast<double>(step_index)};
 }
 
 Agent::Round Agent::wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round) {
   const bool is_starting = last_round.is_starting != 0;
   const TimePoint due_time =
       get_time() + get_time_to_multiple(is_starting ? kStartRoundPeriod : kRoundPeriod) - kClockTolerance;
+  if (options_.save_signal != 0 && !request_time_ && !verdict_ && (!can_receive_signal_ || stop_time_)) {
+    can_receive_signal_ = !list_signal_receivers().empty();
+  }
   while (true) {
     const uint32_t completion_count = rank_.get_control().completion_count;
     const Round state = describe_state(task);
     // An agent that has nothing left to wait for enters at once, so the last rank to save or exit ends the round.
     const bool is_idle = state.is_unfinished == 0 || state.has_completed_save != 0 || state.has_exited_early != 0;
-    if (is_idle || state.has_failed != 0 || state.is_stop_requested > last_state.is_stop_requested ||
-        get_time() >= due_time) {
+    if (is_idle || state.has_failed != 0 || state.must_abandon_save != 0 ||
+        state.is_stop_requested > last_state.is_stop_requested || get_time() >= due_time) {
       return state;
     }
     ipc::wait_for_increment(rank_.get_control().completion_count, completion_count,
@@ -204,21 +301,37 @@ Agent::Round Agent::wait_for_round(const floe_task& task, const Round& last_stat
   }
 }
 
+void Agent::signal_rank(const AgentGroup& group, bool is_new_request) {
+  // Without a check, the only evidence that the ranks agree on a step is that the others save without a signal.
+  if (options_.save_check.empty() && group.get_rank() != 0) {
+    return;
+  }
+  std::vector<SignalReceiver> receivers = list_signal_receivers();
+  const bool is_repeat_due =
+      !is_escalating_signal(options_.save_signal) && get_time() - signal_time_ > kSignalRepeatInterval;
+  for (const SignalReceiver& receiver : receivers) {
+    if (is_new_request || is_repeat_due || std::ranges::count(signaled_receivers_, receiver) == 0) {
+      send_save_signal(receiver.process_id, options_.save_signal, rank_.get_process_id());
+      signal_time_ = get_time();
+    }
+  }
+  if (!receivers.empty()) {
+    signaled_receivers_ = std::move(receivers);
+  }
+}
+
 bool Agent::request_save(const AgentGroup& group) {
-  request_time_ = get_time();
   if (options_.save_signal != 0) {
-    Result<std::vector<RestartFile>> files = list_restart_files(rank_.get_restart_directory());
-    polled_files_ = files_at_signal_ = files ? *std::move(files) : std::vector<RestartFile>();
-    // Without a check, the only evidence that the ranks agree on a step is that the others save without a signal.
-    const bool is_receiver = !verdict_ && (!options_.save_check.empty() || group.get_rank() == 0);
-    const std::vector<pid_t> receivers =
-        is_receiver ? rank_.list_signal_receivers(options_.save_signal) : std::vector<pid_t>();
-    group.reduce_to_maximum({});  // So that the ranks get it as nearly at once as possible.
-    for (const pid_t process_id : receivers) {
-      ::kill(process_id, options_.save_signal);
+    std::array lacks_receiver{to_flag(list_signal_receivers().empty())};
+    polled_files_ = files_at_signal_ = list_rank_files();
+    group.reduce_to_maximum(lacks_receiver);  // The ranks also get it as nearly at once as possible.
+    if (lacks_receiver[0] == 0) {
+      request_time_ = get_time();
+      signal_rank(group, true);
     }
     return true;
   }
+  request_time_ = get_time();
   RankControl& control = rank_.get_control();
   control.save_call = RankControl::kUndecidedCall;
   std::array call_count{static_cast<double>(control.call_count)};
@@ -231,50 +344,77 @@ bool Agent::request_save(const AgentGroup& group) {
   return true;
 }
 
-bool Agent::is_signal_save_stalled(const Round& round) const {
-  const bool has_idle_rank = options_.save_check.empty() && round.has_unchanged_files != 0;
+bool Agent::is_signal_save_stalled(const Round& round) {
   return std::isfinite(round.negated_min_idle_seconds) &&
-         -round.negated_min_idle_seconds > to_seconds(has_idle_rank ? kRankExitTimeout : kSignalStallTimeout);
+         -round.negated_min_idle_seconds > to_seconds(kSignalStallTimeout);
 }
 
-SaveStore::Attempt Agent::describe_attempt() const {
+SaveStore::Attempt Agent::describe_attempt() {
   const RankControl& control = rank_.get_control();
+  const bool has_failed = verdict_ && verdict_->kind == Verdict::Kind::kFailed;
+  if (std::string failure = find_launcher_failure(); !failure.empty() && !has_failed) {
+    return {.failure = std::move(failure), .is_failure_secondary = !rank_.has_aborted()};
+  }
   if (has_completed_save()) {
     return {ipc::load_message(control.rank_failure), control.step_index, get_time() - control.save_start_time.load(),
             may_rank_continue_};
   }
   if (!verdict_) {
-    return {.failure = "did not exit in time"};
+    return {.failure = "did not exit in time", .is_failure_secondary = true};
   }
   if (verdict_->kind != Verdict::Kind::kSaved) {
-    return {.failure = verdict_->kind == Verdict::Kind::kFailed ? verdict_->failure : "finished while others saved"};
+    return {.failure = has_failed ? verdict_->failure : "finished while others saved"};
   }
   return {.step_index = verdict_->step_index.value_or(store_.get_header().step_index + 1),
           .write_time = request_time_ ? get_time() - *request_time_ : 0s};
 }
 
+void Agent::report_written_files(bool continues_ranks) {
+  FilterState filters = wait_for_idle_filters(verdict_ ? kFilterExitTimeout : kFilterIdleTimeout);
+  std::vector<std::string> paths = ipc::load_flushed_paths(rank_.get_control());
+  std::ranges::move(filters.flushed_paths, std::back_inserter(paths));
+  std::ranges::move(launch_->list_temporary_files(), std::back_inserter(paths));
+  send_report({.is_written = true,
+               .flushed_paths = std::move(paths),
+               .continues_ranks = continues_ranks,
+               .has_unflushed_filter = filters.has_unflushed_filter && !options_.replaces_processes});
+}
+
 Result<> Agent::store_save(const AgentGroup& group) {
   const std::filesystem::path rank_directory = launch_->get_directory(group.get_rank());
   const std::filesystem::path directory = rank_directory / "saved";
+  const TimePoint start_time = get_time();
   SaveStore::Attempt attempt = describe_attempt();
-  if (const Result<> moved = move_restart_files(rank_.get_restart_directory(), directory); !moved) {
+  if (has_shared_link(rank_.get_restart_directory(), get_shared_copy())) {
+    attempt.linked_host_rank = launch_->get_host_rank();
+  }
+  Result<std::vector<RestartFile>> files = list_restart_files(rank_.get_restart_directory(), get_shared_copy());
+  if (const Result<> moved = files ? move_restart_files(rank_.get_restart_directory(), directory) : files.error();
+      moved) {
+    attempt.files = *std::move(files);
+  } else {
     attempt.failure = attempt.failure.empty() ? moved.error().message : attempt.failure;
     std::ignore = ipc::empty_directory(rank_.get_restart_directory());
   }
   Result<SaveStore::Plan> plan = store_.plan_save(group, directory, std::move(attempt));
   if (plan) {
-    send_report({.is_written = true,
-                 .flushed_paths = ipc::load_flushed_paths(rank_.get_control()),
-                 .continues_ranks = plan->can_continue});
+    report_written_files(plan->can_continue);
   }
   if (plan && plan->can_continue) {
     release_rank(Ok{});
     save_result_.reset();
   }
-  Result<> result = plan ? store_.store_save(group, directory, *std::move(plan)) : plan.error();
-  std::error_code ignored;
-  std::filesystem::remove_all(directory, ignored);
-  std::filesystem::remove_all(rank_directory / kSharedDirectoryName, ignored);
+  // A rank of Open MPI exits in MPI_Abort, perhaps with the status of a save, before mpirun has ended the proxies.
+  const auto find_late_failure = [&]() -> std::string {
+    if (options_.save_signal == 0) {
+      return "";
+    }
+    std::this_thread::sleep_until(start_time + kFailureDelay);
+    return find_launcher_failure();
+  };
+  Result<> result = plan ? store_.store_save(group, directory, *std::move(plan), find_late_failure) : plan.error();
+  ipc::remove_tree(directory);
+  ipc::remove_tree(rank_directory / kSharedDirectoryName);
   if (result.has_error(ErrorCode::kInvalidArgument) && options_.save_signal != 0 && options_.save_check.empty() &&
       group.get_rank_count() > 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -286,6 +426,8 @@ Result<> Agent::store_save(const AgentGroup& group) {
 
 floe_step_result Agent::end_step(const floe_task& task, SaveOutcome outcome, const Result<>& result) {
   if (options_.replaces_processes) {
+    kill_all_but_filters();
+    wait_for_filter_exits(kFilterExitTimeout);
     kill_descendants();  // The home may roll their files back once the step has ended.
   }
   if (save_result_) {
@@ -350,6 +492,7 @@ floe_step_result Agent::run_step(const floe_task& task) {
       release_rank(*save_result_);
     }
     request_time_.reset();
+    stop_time_.reset();
     last_call_count_ = get_call_count();
     call_estimator_.record_step_start(get_time());
     store_.discard_previous_save();
@@ -368,12 +511,24 @@ floe_step_result Agent::run_step(const floe_task& task) {
     update_save_time(round);
     send_report({.has_step = has_step, .step_index = static_cast<uint64_t>(-round.negated_min_step_index)});
     if (round.is_unfinished == 0) {
+      if (const Result<> kept = keep_final_files(group); !kept) {
+        record_failure(fmt::format("finished, but its restart files cannot be kept: {}", kept.error().message), true);
+      }
+      if (!group.select_text(failure_).empty()) {
+        fail_job(group);
+      }
       return FLOE_STEP_DONE;
     }
+    if (round.is_starting == 0) {
+      launch_->release_shells();
+    }
+    const bool is_new_stop = round.is_stop_requested != 0 && !stop_time_;
+    stop_time_ = round.is_stop_requested != 0 ? std::optional(stop_time_.value_or(get_time())) : std::nullopt;
 
     Result<> start = Ok{};
-    if (round.is_unpacking == 0 && !std::exchange(is_launched_, true) && group.get_rank() == 0) {
-      start = launch_->start_launcher(options_.launcher);
+    if (round.is_unpacking == 0 && !std::exchange(is_launched_, true)) {
+      files_at_start_ = list_rank_files();
+      start = group.get_rank() == 0 ? launch_->start_launcher(options_.launcher) : Ok{};
     }
     if (round.has_daemon_commands != 0) {
       start = launch_->start_daemons(group);
@@ -387,7 +542,8 @@ floe_step_result Agent::run_step(const floe_task& task) {
     }
     // If every rank has finished, only mpirun is left to wait for.
     const bool has_unfinished_rank = round.has_exited_early != 0 || round.has_completed_save != 0;
-    if ((round.is_running == 0 && has_unfinished_rank) || round.has_timed_out != 0 || is_signal_save_stalled(round)) {
+    if ((round.is_running == 0 && has_unfinished_rank) || round.must_abandon_save != 0 ||
+        is_signal_save_stalled(round)) {
       const Result<> result = store_save(group);
       if (!result && !request_time_) {  // Another start would end in the same way.
         record_failure(fmt::format("belongs to a program that exited without a save: {}", result.error().message),
@@ -395,6 +551,11 @@ floe_step_result Agent::run_step(const floe_task& task) {
         fail_job(group);
       }
       return end_step(task, result ? SaveOutcome::kSaved : SaveOutcome::kFailed, result);
+    }
+    const bool has_reacted = round.has_exited != 0 || std::isfinite(round.negated_min_idle_seconds);
+    if (options_.save_signal != 0 && request_time_ && stop_time_ && !has_reacted) {
+      request_time_ = is_new_stop ? get_time() : *request_time_;
+      signal_rank(group, is_new_stop);
     }
     const bool can_save = options_.save_signal == 0 || (has_step && round.has_exited == 0);
     if (round.is_stop_requested != 0 && !request_time_ && can_save && !request_save(group)) {

@@ -5,6 +5,7 @@
 #include "jobs/steps/boundary_estimator.h"
 #include "mpi/launch.h"
 #include "mpi/rank_process.h"
+#include "mpi/save_signal.h"
 #include "mpi/save_store.h"
 #include "mpi/signal_verdict.h"
 #include "wire/mpi.fbs.h"
@@ -51,10 +52,9 @@ class Agent {
     /// The rank has exited, and has not finished.
     double has_exited_early;
     double has_exited;
-    double has_timed_out;
-    /// With a `save_signal` that has been sent: the rank's directory is as it was then.
-    double has_unchanged_files;
-    /// The time since it last changed, if it has.
+    /// With a `save_signal`: the rank has not exited in time, or its launcher has failed during the save.
+    double must_abandon_save;
+    /// With a `save_signal` that has been sent: the time since the rank's directory last changed, if it has.
     double negated_min_idle_seconds;
     double max_call_count;
     double negated_min_call_count;
@@ -62,9 +62,23 @@ class Agent {
   };
 
   void prepare_launch(const AgentGroup& group, uint64_t job_step);
+  /// A collective. The path depends on the job's id and the save's `directory_number`, so it is the same at each start.
+  /// That number changes only if a copy of the job in another cluster has the path, and the save does not contain it.
+  Result<> create_directory(const AgentGroup& group);
+  /// The directory that has this host's copy of the shared files.
+  std::filesystem::path get_shared_copy() const;
+  /// Returns none if the listing fails.
+  std::vector<RestartFile> list_rank_files() const;
+  /// Whether the rank has written its restart files since it got the `save_signal`.
+  bool has_written_files() const;
+  /// Copies the restart directory of a finished rank to the working directory, if the rank has changed it.
+  Result<> keep_final_files(const AgentGroup& group) const;
   void release_rank(const Result<>& result);
   /// Updates this agent's state from its processes. Does not block.
   void poll_processes();
+  /// Returns why mpirun does not run the rank any more, as for `record_failure`, or "".
+  std::string find_launcher_failure();
+  std::vector<SignalReceiver> list_signal_receivers() const;
   void handle_rank_exit(int status);
   void record_failure(std::string failure, bool is_own);
   bool has_completed_save() const;
@@ -74,9 +88,14 @@ class Agent {
   Round wait_for_round(const floe_task& task, const Round& last_state, const Round& last_round);
   /// Returns false if there is nothing to save.
   bool request_save(const AgentGroup& group);
+  /// Sends the `save_signal`, if this rank gets it. Unless `is_new_request`, it sends it only if the last may have been
+  /// lost.
+  void signal_rank(const AgentGroup& group, bool is_new_request);
   /// Whether ranks that were sent the `save_signal` have stopped writing, and are not expected to exit.
-  bool is_signal_save_stalled(const Round& round) const;
-  SaveStore::Attempt describe_attempt() const;
+  static bool is_signal_save_stalled(const Round& round);
+  SaveStore::Attempt describe_attempt();
+  /// Tells the node which open files lack no data.
+  void report_written_files(bool continues_ranks);
   Result<> store_save(const AgentGroup& group);
   floe_step_result end_step(const floe_task& task, wire::SaveOutcome outcome, const Result<>& result);
   [[noreturn]] void fail_job(const AgentGroup& group);
@@ -91,14 +110,22 @@ class Agent {
   /// Valid until `poll_processes` has taken its result.
   std::future<Result<>> unpacking_;
   bool is_launched_ = false;
+  std::vector<RestartFile> files_at_start_;
 
   /// What has failed first, as in "exited with status 1", and its order for `select_text`.
   std::string failure_;
   uint64_t failure_order_ = 0;
   /// Set once the rank has exited.
   std::optional<Verdict> verdict_;
-  /// With a `save_signal`: the rank handles it, and the files that it had when it was sent.
+  /// With a `save_signal`: the rank handles it. It is read again in each round in which it is false or a stop is
+  /// requested.
   bool can_receive_signal_ = false;
+  /// Since when a stop has been requested.
+  std::optional<TimePoint> stop_time_;
+  /// The processes that last got the `save_signal`, and when.
+  std::vector<SignalReceiver> signaled_receivers_;
+  TimePoint signal_time_;
+  /// The rank's files when it first got the signal.
   std::vector<RestartFile> files_at_signal_;
   /// With a `save_signal` that has been sent: the rank's present files, and when they last changed.
   std::vector<RestartFile> polled_files_;

@@ -3,9 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <sys/prctl.h>
 
+#include <csignal>
+
 #include "client/tasks/task_runner.h"
 #include "client/tasks/termination_filter.h"
 #include "mpi/agent.h"
+#include "mpi/output_filters.h"
 #include "wire/task_protocol.h"
 
 namespace floe::mpi {
@@ -28,6 +31,9 @@ int run_agent(std::span<char*> arguments) {
   ::prctl(PR_SET_NAME, kRankAgentName);
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // So that `kill_descendants` finds orphans.
   install_initial_termination_filter();
+  if (options.save_signal == SIGTERM || options.save_signal == SIGHUP) {
+    ::unsetenv(kExitMarkerVariable);  // In the rank, the handler of libfloe would pass for that of the model.
+  }
   disable_task_polling();
 
   floe_client* client = nullptr;
@@ -45,10 +51,10 @@ int run_agent(std::span<char*> arguments) {
     status = floe_run_task(
         client, [](const floe_task* task, void* /*data*/) { return agent->run_step(*task); }, nullptr);
   }
-  if (status != FLOE_OK) {
-    if (status != FLOE_STOPPED) {
-      fmt::print(stderr, "floe: {}\n", floe_get_last_error());
-    }
+  if (status == FLOE_STOPPED) {
+    kill_all_but_filters();  // The node waits for those.
+  } else if (status != FLOE_OK) {
+    fmt::print(stderr, "floe: {}\n", floe_get_last_error());
     kill_descendants();
   }
   return status == FLOE_OK || status == FLOE_STOPPED ? EXIT_SUCCESS : EXIT_FAILURE;

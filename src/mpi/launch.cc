@@ -3,18 +3,22 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <fstream>
-#include <random>
 
 #include "base/hash.h"
+#include "base/system_error.h"
+#include "ipc/process_tree.h"
 #include "ipc/rank_directory.h"
+#include "mpi/process_files.h"
 
 namespace floe::mpi {
 namespace {
@@ -23,6 +27,8 @@ namespace fs = std::filesystem;
 
 /// The name of a host for mpirun is this and its first rank. A shell stores its command in a file of that name.
 constexpr std::string_view kHostNamePrefix = "floe-host-";
+/// The shells wait for the lock of this file, in the directory of rank 0.
+constexpr const char* kShellLockName = "shell-lock";
 constexpr uint64_t kGatheredValueMask = (uint64_t{1} << 52) - 1;
 
 std::string read_first_line(const fs::path& path) {
@@ -54,6 +60,13 @@ std::vector<fs::path> list_daemon_commands(const fs::path& directory) {
   return paths;
 }
 
+/// MPICH 5 ignores $TMPDIR for these.
+void add_temporary_files(pid_t process_id, std::vector<std::string>& paths) {
+  std::ranges::copy_if(list_open_paths(process_id), std::back_inserter(paths),
+                       [](const std::string& path) { return path.starts_with("/tmp/hydra_hwloc_xmlfile_"); });
+  ipc::visit_children(process_id, [&](pid_t child_id) { add_temporary_files(child_id, paths); });
+}
+
 }  // namespace
 
 Result<MpiKind> identify_launcher(const std::string& launcher) {
@@ -63,7 +76,8 @@ Result<MpiKind> identify_launcher(const std::string& launcher) {
     return make_error(ErrorCode::kSystem, "`{} --version` failed: {}", launcher, version.error().message);
   }
   if (absl::StrContains(*version, "Open MPI") || absl::StrContains(*version, "OpenRTE")) {
-    return MpiKind::kOpenMpi;
+    // As in "mpirun (Open MPI) 5.0.11".
+    return std::strtol(&(*version)[version->find(')') + 1], nullptr, 10) >= 5 ? MpiKind::kOpenMpi5 : MpiKind::kOpenMpi4;
   }
   if (absl::StrContains(*version, "HYDRA")) {
     return MpiKind::kMpich;
@@ -83,7 +97,12 @@ int run_shell(std::span<char*> arguments) {
   std::ofstream file(temporary_path);
   file << fmt::to_string(fmt::join(host + 1, arguments.end(), " "));
   file.close();
-  return file && ::rename(temporary_path.c_str(), path.c_str()) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  if (!file || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return EXIT_FAILURE;
+  }
+  const FileDescriptor lock(::open((path.parent_path() / kShellLockName).c_str(), O_RDONLY | O_CLOEXEC));
+  TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_SH));
+  return EXIT_SUCCESS;
 }
 
 Launch::Launch(const AgentGroup& group) : rank_(group.get_rank()) {
@@ -92,29 +111,27 @@ Launch::Launch(const AgentGroup& group) : rank_(group.get_rank()) {
   const uint64_t machine = hash_machine() & kGatheredValueMask;
   const uint64_t core_set =
       (hash_bytes({reinterpret_cast<const char*>(&cores), sizeof(cores)}) ^ machine) & kGatheredValueMask;
-  std::random_device random;
-  const std::vector<uint64_t> values =
-      group.gather_values({machine, core_set, (uint64_t{random()} << 32 | random()) & kGatheredValueMask});
-  id_ = values[2];
+  const std::vector<uint64_t> values = group.gather_values({machine, core_set});
   int sharing_count = 0;
   for (size_t rank = 0; rank < group.get_rank_count(); ++rank) {
-    if (rank == 0 || values[3 * rank] != values[3 * (rank - 1)]) {
+    if (rank == 0 || values[2 * rank] != values[2 * (rank - 1)]) {
       host_ranks_.push_back(rank);
     }
     host_rank_ = rank == rank_ ? host_ranks_.back() : host_rank_;
-    sharing_count += values[3 * rank + 1] == core_set ? 1 : 0;
+    sharing_count += values[2 * rank + 1] == core_set ? 1 : 0;
   }
   host_ranks_.push_back(group.get_rank_count());
   is_oversubscribed_ = sharing_count > CPU_COUNT(&cores);
 }
 
-fs::path Launch::get_directory(uint32_t rank) const {
-  return fmt::format("{}{:x}-{}", ipc::kRankDirectoryPrefix, id_, rank);
-}
+std::string Launch::get_directory_prefix() const { return fmt::format("{}{:x}-", ipc::kRankDirectoryPrefix, id_); }
+
+fs::path Launch::get_directory(uint32_t rank) const { return fmt::format("{}{}", get_directory_prefix(), rank); }
 
 Variables Launch::get_rank_variables() const {
   // The files of shared memory then end with the job, and two hosts of one machine have different ones.
   Variables variables{{"OMPI_MCA_btl_vader_backing_directory", get_directory(host_rank_)},
+                      {"OMPI_MCA_btl_sm_backing_directory", get_directory(host_rank_)},
                       {"OMPI_MCA_osc_sm_backing_directory", get_directory(host_rank_)},
                       {"OMPI_MCA_osc_rdma_backing_directory", get_directory(host_rank_)}};
   if (is_oversubscribed_) {
@@ -143,7 +160,12 @@ Result<> Launch::start_launcher(const std::string& launcher) {
   const std::string host_list = fmt::to_string(fmt::join(hosts, ","));
   const std::string shell = get_directory(0) / kShellName;
   Subprocess::Options options{.program = launcher, .environment = get_launcher_environment()};
-  if (*kind == MpiKind::kOpenMpi) {
+  shell_lock_.reset(
+      ::open((get_directory(0) / kShellLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (::flock(shell_lock_.get(), LOCK_EX) != 0) {
+    return make_system_error("cannot lock a file in {}", get_directory(0).native());
+  }
+  if (*kind != MpiKind::kMpich) {
     options.arguments = {launcher,
                          "--host",
                          host_list,
@@ -155,16 +177,19 @@ Result<> Launch::start_launcher(const std::string& launcher) {
                          "none",
                          "--allow-run-as-root",
                          "--leave-session-attached"};
-    for (const auto& [name, value] : Variables{{"plm", "rsh"},
-                                               {"plm_rsh_agent", shell},
-                                               {"plm_rsh_no_tree_spawn", "1"},
-                                               // mpirun refuses more attached daemons than this, by default 128.
-                                               {"plm_rsh_num_concurrent", fmt::to_string(hosts.size())},
-                                               {"if_base_do_not_resolve", "1"},
-                                               {"rtc", "^hwloc"},
-                                               {"ess_base_forward_signals", "none"},
-                                               {"odls_base_sigkill_timeout", "0"}}) {
-      options.arguments.insert(options.arguments.end(), {"--mca", name, value});
+    const bool is_version_5 = *kind == MpiKind::kOpenMpi5;
+    const std::string component = is_version_5 ? "ssh" : "rsh";
+    Variables parameters{{"plm", component},
+                         {fmt::format("plm_{}_agent", component), shell},
+                         {fmt::format("plm_{}_no_tree_spawn", component), "1"},
+                         // mpirun refuses more attached daemons than this, by default 128.
+                         {fmt::format("plm_{}_num_concurrent", component), fmt::to_string(hosts.size())},
+                         {"rtc", "^hwloc"},
+                         {"ess_base_forward_signals", "none"}};
+    parameters.merge(is_version_5 ? Variables{{"prte_do_not_resolve", "1"}}
+                                  : Variables{{"if_base_do_not_resolve", "1"}, {"odls_base_sigkill_timeout", "0"}});
+    for (const auto& [name, value] : parameters) {
+      options.arguments.insert(options.arguments.end(), {is_version_5 ? "--prtemca" : "--mca", name, value});
     }
   } else {
     options.arguments = {launcher,         "-hosts", host_list,  "-launcher", "rsh",
@@ -173,11 +198,10 @@ Result<> Launch::start_launcher(const std::string& launcher) {
       options.arguments.insert(options.arguments.end(), {"-localhost", read_first_line("/proc/sys/kernel/hostname")});
     }
   }
-  const std::string directory_prefix = get_directory(0).native().substr(0, get_directory(0).native().size() - 1);
   options.arguments.insert(options.arguments.end(),
                            {"-n", fmt::to_string(host_ranks_.back()), "/bin/sh", "-c",
-                            fmt::format("exec {}${}/{}", directory_prefix,
-                                        *kind == MpiKind::kOpenMpi ? "OMPI_COMM_WORLD_RANK" : "PMI_RANK", kProxyName)});
+                            fmt::format("exec {}${}/{}", get_directory_prefix(),
+                                        *kind == MpiKind::kMpich ? "PMI_RANK" : "OMPI_COMM_WORLD_RANK", kProxyName)});
   Result<Subprocess> process = Subprocess::start(options);
   FLOE_RETURN_IF_ERROR(process);
   process_ = *process;
@@ -208,6 +232,12 @@ Result<> Launch::start_daemons(const AgentGroup& group) {
     }
   }
   return Ok{};
+}
+
+std::vector<std::string> Launch::list_temporary_files() const {
+  std::vector<std::string> paths;
+  add_temporary_files(get_process_id(), paths);
+  return paths;
 }
 
 std::optional<int> Launch::poll_status() {

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <span>
 
+#include "base/file_descriptor.h"
 #include "mpi/agent_group.h"
 #include "mpi/subprocess.h"
 
@@ -18,7 +19,7 @@ namespace floe::mpi {
 inline constexpr const char* kProxyName = "floe-mpi-proxy";
 inline constexpr const char* kShellName = "floe-mpi-shell";
 
-enum class MpiKind : uint8_t { kOpenMpi, kMpich };
+enum class MpiKind : uint8_t { kOpenMpi4, kOpenMpi5, kMpich };
 
 /// Runs `launcher --version`. Fails for any other implementation.
 Result<MpiKind> identify_launcher(const std::string& launcher);
@@ -31,6 +32,10 @@ class Launch {
   /// A collective.
   explicit Launch(const AgentGroup& group);
 
+  /// Selects the directories. All agents give the same `id`.
+  void set_directory_id(uint64_t id) { id_ = id; }
+  /// What the paths of all ranks' directories start with.
+  std::string get_directory_prefix() const;
   /// The directory of `rank` on its machine.
   std::filesystem::path get_directory(uint32_t rank) const;
   /// The first rank of this agent's host.
@@ -44,6 +49,12 @@ class Launch {
   bool has_daemon_commands() const;
   /// A collective.
   Result<> start_daemons(const AgentGroup& group);
+  /// Lets the shells exit. Call it once every rank has started: MPICH takes an earlier exit for a failure.
+  void release_shells() { shell_lock_.reset(); }
+  /// The open files of mpirun or its daemon that no restart needs.
+  std::vector<std::string> list_temporary_files() const;
+  /// 0 if this agent runs neither mpirun nor its daemon.
+  pid_t get_process_id() const { return process_ ? process_->get_process_id() : 0; }
   /// The status of mpirun or the daemon, once it has exited. 0 for an agent that runs neither.
   std::optional<int> poll_status();
   const char* get_process_name() const { return rank_ == 0 ? "mpirun" : "the daemon of mpirun"; }
@@ -58,6 +69,7 @@ class Launch {
   std::vector<uint32_t> host_ranks_;
   uint32_t host_rank_ = 0;
   bool is_oversubscribed_ = false;
+  FileDescriptor shell_lock_;
   std::optional<Subprocess> process_;
 };
 

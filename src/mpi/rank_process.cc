@@ -4,11 +4,9 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <fstream>
+#include <array>
 
 #include "base/system_error.h"
-#include "ipc/process_tree.h"
-#include "ipc/rank_directory.h"
 #include "ipc/unix_socket.h"
 #include "mpi/launch.h"
 #include "wire/codec.h"
@@ -17,6 +15,8 @@
 namespace floe::mpi {
 namespace {
 
+/// The processes of a rank's previous start have left its directory by then.
+constexpr Duration kDirectoryTimeout = 5s;
 constexpr const char* kAgentSocketName = "socket";
 /// A rank of MPICH talks to its launcher on the descriptor that this variable names.
 constexpr const char* kPmiDescriptorVariable = "PMI_FD";
@@ -61,24 +61,11 @@ void add_preloaded_library(Variables& environment) {
   append_value("ASAN_OPTIONS", "verify_asan_link_order=0");  // AddressSanitizer refuses to start after any library.
 }
 
-bool is_receiving_signal(pid_t process_id, int signal_number) {
-  std::ifstream status(fmt::format("/proc/{}/status", process_id));
-  for (std::string line; std::getline(status, line);) {
-    if (uint64_t mask = 0; (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) &&
-                           absl::SimpleHexAtoi(line.substr(line.find(':') + 1), &mask) &&
-                           // A process blocks all signals only briefly, as when it starts a thread or a child.
-                           std::popcount(mask) < 32 && (mask >> (signal_number - 1) & 1) != 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
-void add_signal_receivers(pid_t process_id, int signal_number, std::vector<pid_t>& receivers) {
-  if (is_receiving_signal(process_id, signal_number)) {
-    receivers.push_back(process_id);
-  }
-  ipc::visit_children(process_id, [&](pid_t child_id) { add_signal_receivers(child_id, signal_number, receivers); });
+/// Whether the rank keeps the caller's value of the variable, and not that of its proxy.
+bool is_caller_variable(const std::string& name) {
+  // The proxy has those of the task that started mpirun or its daemon. Open MPI prepends its own directories to the
+  // search paths, only because it is run by its absolute path.
+  return name.starts_with("FLOE_") || name == "TMPDIR" || name == "PATH" || name == "LD_LIBRARY_PATH";
 }
 
 }  // namespace
@@ -92,7 +79,7 @@ int run_proxy(std::span<char*> arguments) {
 }
 
 Result<> RankProcess::create_directory(const std::filesystem::path& directory, Variables variables) {
-  Result<FileDescriptor> lock = ipc::create_rank_directory(directory);
+  Result<ipc::RankDirectoryLock> lock = ipc::create_rank_directory(directory, kDirectoryTimeout);
   FLOE_RETURN_IF_ERROR(lock);
   directory_lock_ = *std::move(lock);
   restart_directory_ = directory / "restart";
@@ -131,39 +118,42 @@ Result<> RankProcess::start_if_requested(const std::string& program, const std::
   const Result<wire::StartRankRequestT> request = wire::decode<wire::StartRankRequestT>(**packet);
   FLOE_RETURN_IF_ERROR(request);
   for (auto& [name, value] : parse_environment(request->environment)) {
-    // The proxy has those of the task that started mpirun or its daemon.
-    if (!name.starts_with("FLOE_") && name != "TMPDIR") {
+    if (!is_caller_variable(name)) {
       environment_[name] = std::move(value);
     }
   }
-  if (environment_.contains("OMPI_COMM_WORLD_RANK")) {
-    add_preloaded_library(environment_);
+  add_preloaded_library(environment_);
+  FileDescriptor pmi_socket;
+  if (ipc::Descriptors descriptors = reader_.take_descriptors(); !descriptors.empty()) {
+    std::array<int, 2> sockets{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+      return make_system_error("cannot create the socket for {}", kPmiDescriptorVariable);
+    }
+    pmi_socket.reset(sockets[0]);
+    relay_.emplace(FileDescriptor(sockets[1]), std::move(descriptors.front()));
+    environment_[kPmiDescriptorVariable] = fmt::to_string(pmi_socket.get());
   }
-  const ipc::Descriptors descriptors = reader_.take_descriptors();
-  if (!descriptors.empty()) {
-    environment_[kPmiDescriptorVariable] = fmt::to_string(descriptors.front().get());
-  }
-  const Result<Subprocess> process =
-      Subprocess::start({.program = program,
-                         .arguments = arguments,
-                         .environment = environment_,
-                         .inherited_descriptor = descriptors.empty() ? -1 : descriptors.front().get()});
+  const Result<Subprocess> process = Subprocess::start({.program = program,
+                                                        .arguments = arguments,
+                                                        .environment = environment_,
+                                                        .inherited_descriptor = pmi_socket.get()});
   FLOE_RETURN_IF_ERROR(process);
   process_ = *process;
   return Ok{};
 }
 
 void RankProcess::release_proxy() {
+  relay_.reset();
   ::send(proxy_.get(), "", 1, MSG_NOSIGNAL);
   proxy_.reset();
 }
 
-std::vector<pid_t> RankProcess::list_signal_receivers(int signal_number) const {
-  std::vector<pid_t> receivers;
-  if (process_) {
-    add_signal_receivers(process_->get_process_id(), signal_number, receivers);
+std::string RankProcess::find_launcher_failure() {
+  if (has_aborted()) {
+    return "called MPI_Abort";
   }
-  return receivers;
+  pollfd proxy{.fd = proxy_.get(), .events = POLLRDHUP};
+  return process_ && ::poll(&proxy, 1, 0) > 0 ? "was ended by mpirun, as after an MPI_Abort" : "";
 }
 
 }  // namespace floe::mpi

@@ -5,6 +5,8 @@
 
 #include "ipc/frame.h"
 #include "ipc/rank_control.h"
+#include "ipc/rank_directory.h"
+#include "mpi/pmi_relay.h"
 #include "mpi/subprocess.h"
 
 namespace floe::mpi {
@@ -16,6 +18,7 @@ int run_proxy(std::span<char*> arguments);
 class RankProcess {
  public:
   /// Creates `directory`, with the links that mpirun executes. `variables` are defaults for the rank's environment.
+  /// Fails with kConflict if another process uses it.
   Result<> create_directory(const std::filesystem::path& directory, Variables variables);
 
   const std::filesystem::path& get_restart_directory() const { return restart_directory_; }
@@ -30,16 +33,20 @@ class RankProcess {
   /// Makes the proxy exit with 0.
   void release_proxy();
 
-  /// The rank and those of its descendants that catch or block `signal_number`.
-  std::vector<pid_t> list_signal_receivers(int signal_number) const;
+  /// Returns why the launcher would have ended the rank by now, as in "called MPI_Abort", or "".
+  std::string find_launcher_failure();
+  bool has_aborted() { return relay_ && relay_->has_rank_aborted(); }
+  /// 0 unless the rank has started and `poll_status` has not reported its exit.
+  pid_t get_process_id() const { return process_ && !process_->has_exited() ? process_->get_process_id() : 0; }
 
  private:
   std::filesystem::path restart_directory_;
-  FileDescriptor directory_lock_;
+  ipc::RankDirectoryLock directory_lock_;
   ipc::RankControl* control_ = nullptr;
   Variables environment_;
   FileDescriptor listener_;
   FileDescriptor proxy_;
+  std::optional<PmiRelay> relay_;
   ipc::FrameReader reader_;
   std::optional<Subprocess> process_;
 };

@@ -16,11 +16,19 @@ struct SavePart {
 
 /// The save from which a step of the job starts. All zeros: there is none.
 struct SaveHeader {
-  uint64_t save_count;
+  /// Version 0 has no hard links, and its `directory_number` is 0.
+  static constexpr uint16_t kVersion = 1;
+
+  uint32_t save_count;
+  uint16_t version;
+  /// Selects the paths that the ranks' directories had: see `Agent::create_directory`.
+  uint16_t directory_number;
   uint64_t step_index;
   /// The time from the ranks' nonzero answer until their files were in the space.
   double write_seconds;
 };
+
+static_assert(sizeof(SaveHeader) == 24);
 
 /// The region of an MPI job, which is part of the on-disk format: two directories, and then two slots.
 ///

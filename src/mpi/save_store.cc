@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <map>
 
 #include "base/system_error.h"
 #include "base/units.h"
@@ -13,11 +15,16 @@ namespace floe::mpi {
 namespace {
 
 /// A collective, which returns the first rank's `failure` that is not empty.
-Result<> check_no_failure(const AgentGroup& group, const std::string& failure) {
+Result<> check_no_failure(const AgentGroup& group, const std::string& failure, bool is_secondary = false) {
   uint32_t rank = 0;
-  const std::string first_failure = group.select_text(failure, 0, &rank);
+  const std::string first_failure = group.select_text(failure, is_secondary ? 1 : 0, &rank);
   return first_failure.empty() ? Result<>(Ok{})
                                : make_error(ErrorCode::kInvalidArgument, "rank {} {}", rank, first_failure);
+}
+
+bool has_same_attributes(const RestartFile& left, const RestartFile& right) {
+  return std::tie(left.mode, left.size, left.modification_time) ==
+         std::tie(right.mode, right.size, right.modification_time);
 }
 
 }  // namespace
@@ -36,6 +43,10 @@ Result<> SaveStore::open_region(const std::string& name, uint64_t job_step) {
     header_ = region_.get_header(job_step);
     std::ranges::copy(region_.get_parts(job_step), parts_.begin());
   }
+  if (header_.version > SaveHeader::kVersion) {
+    return make_error(ErrorCode::kConflict, "its save has version {}, and this release of Floe reads up to version {}",
+                      header_.version, SaveHeader::kVersion);
+  }
   return Ok{};
 }
 
@@ -47,38 +58,101 @@ uint64_t SaveStore::get_expected_size() const {
   return static_cast<uint64_t>(share * static_cast<double>(state_size_));
 }
 
-Result<> SaveStore::unpack_save(const std::filesystem::path& directory, const std::filesystem::path& host_directory,
+Result<std::vector<PackedEntry>> SaveStore::list_saved_files(FileSelection selection) const {
+  std::vector<std::span<const std::byte>> parts(parts_.size());
+  for (size_t rank = 0; rank < parts_.size(); ++rank) {
+    if (selection == FileSelection::kOwn ? rank == rank_ : parts_[rank].has_shared_files != 0) {
+      parts[rank] = region_.get_bytes(header_.save_count, parts_[rank]);
+    }
+  }
+  return list_packed_files(parts, selection);
+}
+
+bool SaveStore::contains_text(std::string_view text) const {
+  const std::span<const std::byte> part = region_.get_bytes(header_.save_count, parts_[rank_]);
+  return ::memmem(part.data(), part.size(), text.data(), text.size()) != nullptr;
+}
+
+Result<> SaveStore::unpack_save(const std::filesystem::path& directory, const std::filesystem::path& shared_copy,
                                 bool is_first_of_host) const {
-  FLOE_RETURN_IF_ERROR(
-      unpack_files(region_.get_bytes(header_.save_count, parts_[rank_]), FileSelection::kOwn, directory));
+  const Result<std::vector<PackedEntry>> own_files = list_saved_files(FileSelection::kOwn);
+  FLOE_RETURN_IF_ERROR(own_files);
+  FLOE_RETURN_IF_ERROR(unpack_files(*own_files, directory));
   if (std::ranges::count(parts_, 1, &SavePart::has_shared_files) == 0) {
     return Ok{};
   }
-  for (const SavePart& part : parts_) {
-    if (is_first_of_host && part.has_shared_files != 0) {
-      FLOE_RETURN_IF_ERROR(
-          unpack_files(region_.get_bytes(header_.save_count, part), FileSelection::kShared, host_directory));
-    }
+  if (is_first_of_host) {
+    const Result<std::vector<PackedEntry>> shared_files = list_saved_files(FileSelection::kShared);
+    FLOE_RETURN_IF_ERROR(shared_files);
+    FLOE_RETURN_IF_ERROR(unpack_files(*shared_files, shared_copy.parent_path()));
   }
-  if (::symlink((host_directory / kSharedDirectoryName).c_str(), (directory / kSharedDirectoryName).c_str()) != 0) {
+  if (::symlink(shared_copy.c_str(), (directory / kSharedDirectoryName).c_str()) != 0) {
     return make_system_error("cannot create a link in {}", directory.native());
   }
+  return Ok{};
+}
+
+Result<> SaveStore::select_shared_files(const AgentGroup& group, Attempt& attempt) const {
+  if (std::ranges::count(parts_, 1, &SavePart::has_shared_files) == 0) {
+    return Ok{};
+  }
+  // By rank. Ranks with the same value see the same copy, and those with 0 have removed their link.
+  const std::vector<uint64_t> copy_ids =
+      group.gather_values({attempt.linked_host_rank ? *attempt.linked_host_rank + uint64_t{1} : 0});
+  if (std::ranges::max(copy_ids) == 0) {
+    return Ok{};
+  }
+  const Result<std::vector<PackedEntry>> saved_files = list_saved_files(FileSelection::kShared);
+  FLOE_RETURN_IF_ERROR(check_no_failure(group, saved_files ? "" : saved_files.error().message));
+  const uint64_t copy_id = copy_ids[rank_];
+
+  // 1 for each saved file that any rank has changed, removed or replaced.
+  std::vector<double> change_flags(saved_files->size());
+  // The index in `saved_files` of each of this rank's paths that is there, and whether this rank sees it unchanged.
+  std::map<std::string, std::pair<size_t, bool>> matches;
+  for (size_t index = 0; index < saved_files->size(); ++index) {
+    const RestartFile& saved = (*saved_files)[index].file;
+    const auto found = std::ranges::lower_bound(attempt.files, saved.path, {}, &RestartFile::path);
+    const bool exists = found != attempt.files.end() && found->path == saved.path;
+    const bool is_unchanged = exists && has_same_attributes(*found, saved);
+    change_flags[index] = (copy_id != 0 ? !is_unchanged : exists) ? 1 : 0;
+    matches[saved.path] = {index, is_unchanged};
+  }
+  group.reduce_to_maximum(change_flags);
+
+  // The rank that saved a file keeps saving it, unless another host has changed it. The rest falls to the first rank
+  // that sees the copy with the change.
+  const bool is_first_of_copy = std::ranges::find(copy_ids, copy_id) - copy_ids.begin() == rank_;
+  std::erase_if(attempt.files, [&](const RestartFile& file) {
+    if (copy_id == 0 || !file.is_shared()) {
+      return false;
+    }
+    const auto match = matches.find(file.path);
+    if (match == matches.end()) {
+      return !is_first_of_copy;
+    }
+    const auto [index, is_unchanged] = match->second;
+    const size_t saving_rank = (*saved_files)[index].part_index;
+    if (is_unchanged) {
+      return saving_rank != rank_ || change_flags[index] != 0;
+    }
+    return copy_ids[saving_rank] == copy_id ? saving_rank != rank_ : !is_first_of_copy;
+  });
   return Ok{};
 }
 
 Result<SaveStore::Plan> SaveStore::plan_save(const AgentGroup& group, const std::filesystem::path& directory,
                                              Attempt attempt) const {
   const TimePoint start_time = std::chrono::steady_clock::now() - attempt.write_time;
-  Result<std::vector<RestartFile>> files = list_restart_files(directory);
-  if (!files && attempt.failure.empty()) {
-    attempt.failure = files.error().message;
-  }
-  FLOE_RETURN_IF_ERROR(check_no_failure(group, attempt.failure));
+  FLOE_RETURN_IF_ERROR(check_no_failure(group, attempt.failure, attempt.is_failure_secondary));
+  FLOE_RETURN_IF_ERROR(select_shared_files(group, attempt));
+  std::vector<RestartFile>& files = attempt.files;
 
   enum Value : uint8_t { kFileSize, kPackedSize, kHasSharedFiles, kStepHigh, kStepLow, kCanContinue, kValueCount };
   const std::vector<uint64_t> values = group.gather_values(
-      {sum_file_sizes(*files), get_packed_size(*files), has_shared_files(*files) ? 1U : 0U, attempt.step_index >> 32,
-       attempt.step_index & UINT32_MAX, attempt.may_continue && are_files_private(directory, *files) ? 1U : 0U});
+      {sum_file_sizes(files), get_packed_size(files), std::ranges::any_of(files, &RestartFile::is_shared) ? 1U : 0U,
+       attempt.step_index >> 32, attempt.step_index & UINT32_MAX,
+       attempt.may_continue && are_files_private(directory, files) ? 1U : 0U});
   const auto get_step = [&](size_t rank) {
     return values[rank * kValueCount + kStepHigh] << 32 | values[rank * kValueCount + kStepLow];
   };
@@ -107,17 +181,18 @@ Result<SaveStore::Plan> SaveStore::plan_save(const AgentGroup& group, const std:
                       region_.get_slot_size());
   }
 
-  return Plan{*std::move(files), std::move(parts), attempt.step_index, start_time, can_continue};
+  return Plan{std::move(files), std::move(parts), attempt.step_index, start_time, can_continue};
 }
 
-Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::path& directory, Plan plan) {
+Result<> SaveStore::store_save(const AgentGroup& group, const std::filesystem::path& directory, Plan plan,
+                               absl::FunctionRef<std::string()> find_failure) {
   unused_part_ = plan.parts[rank_];
   const Result<> packed = pack_files(directory, plan.files, region_.get_bytes(header_.save_count + 1, unused_part_));
-  FLOE_RETURN_IF_ERROR(check_no_failure(group, packed ? "" : packed.error().message));
+  FLOE_RETURN_IF_ERROR(check_no_failure(group, packed ? find_failure() : packed.error().message));
   std::array write_seconds{to_seconds(std::chrono::steady_clock::now() - plan.start_time)};
   group.reduce_to_maximum(write_seconds);
   unused_part_ = std::exchange(parts_, std::move(plan.parts))[rank_];
-  header_ = {header_.save_count + 1, plan.step_index, write_seconds[0]};
+  header_ = {header_.save_count + 1, SaveHeader::kVersion, header_.directory_number, plan.step_index, write_seconds[0]};
   return Ok{};
 }
 

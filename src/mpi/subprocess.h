@@ -37,6 +37,8 @@ class Subprocess {
   static Result<std::string> read_output(Options options, size_t max_size = 4096);
 
   pid_t get_process_id() const { return process_id_; }
+  /// Whether its status has been taken.
+  bool has_exited() const { return status_.has_value(); }
   /// Returns the status of `waitpid` once the child has exited.
   std::optional<int> poll_status();
   int wait_for_status();

@@ -1,10 +1,13 @@
 import re
+import sys
 from pathlib import Path
+from textwrap import dedent
 
 import pytest
 
 from harness import wait_until
-from harness.mpi import IsolatedCluster, compile_mpi_program, select_implementation
+from harness.mpi import CHECKOUT, IsolatedCluster, compile_mpi_program, select_implementation
+from harness.processes import get_build_directory
 
 MASK = 2**64 - 1
 
@@ -118,3 +121,55 @@ def cluster(tmp_path, implementation):
 def ring(cluster, build_ring, implementation, tmp_path):
     yield RingJob(cluster, build_ring(implementation), tmp_path)
     print(cluster.run("logs", "ring", exit_code=None).stderr)
+
+
+class ScriptedJob:
+    """The job `model`, which runs scripted_model.py in the cluster's working directory."""
+
+    def __init__(self, cluster):
+        self.cluster, self.directory = cluster, cluster.working_directory
+        (self.directory / ".cache").mkdir(exist_ok=True)
+        cluster.environment.update(
+            PYTHONPATH=str(CHECKOUT / "bindings" / "python"),
+            FLOE_LIBRARY=str(get_build_directory() / "lib" / "libfloe.so"),
+        )
+
+    @staticmethod
+    def build_arguments(code="", *options, signal=None, rank_count=2, wrapper=None):
+        """`wrapper` is a script for bash, in which "$@" runs the model."""
+        command = [sys.executable, Path(__file__).with_name("scripted_model.py"), signal or "call", dedent(code)]
+        options = ["--name=model", f"--ranks={rank_count}", "--state-size=4MiB", *options]
+        options += [f"--save-signal={signal}"] if signal else []
+        return ["mpirun", *options, "--", *(["bash", "-c", wrapper, "bash"] if wrapper else []), *command]
+
+    def start(self, code="", *options, **keywords):
+        self.cluster.run(*self.build_arguments(code, "--background", *options, **keywords))
+
+    def read_lines(self, name):
+        path = self.directory / name
+        return path.read_text().splitlines() if path.exists() else []
+
+    def wait_for_start(self, count):
+        """Returns the step of start number `count`, once the model has run on from it."""
+        wait_until(lambda: len(self.read_lines(".cache/starts")) >= count, f"start {count}")
+        step = int(self.read_lines(".cache/starts")[count - 1])
+        wait_until(lambda: len(self.read_lines("history")) > step + 5, f"steps after start {count}")
+        return step
+
+    def pause_and_resume(self):
+        self.cluster.run("pause", "model")
+        self.cluster.run("resume", "model")
+
+    def finish(self):
+        """Ends the job, checks its history, and returns its output."""
+        (self.directory / "stop").touch()
+        self.cluster.run("wait", "model")
+        steps = self.read_lines("history")
+        assert steps == list(map(str, range(len(steps))))
+        return self.cluster.run_json("logs", "model")
+
+
+@pytest.fixture
+def model(cluster):
+    yield ScriptedJob(cluster)
+    print(cluster.run("logs", "model", exit_code=None).stderr)

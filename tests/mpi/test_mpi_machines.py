@@ -6,9 +6,10 @@ import pytest
 
 from harness import get_program
 from harness.cluster import LocalCluster
-from harness.mpi import MPI_ENVIRONMENT, select_implementation
+from harness.mpi import CHECKOUT, MPI_ENVIRONMENT, select_implementation
 from harness.namespaces import NamespacedMachines
 from harness.processes import CommandError, get_build_directory, make_environment
+from test_mpi_restart_files import SHARED_MODEL
 
 
 # The arguments are the host name, the hosts file, the directories that stay shared, "--" and the command.
@@ -41,12 +42,12 @@ class MachineCluster:
     get_job, wait_for_step = LocalCluster.get_job, LocalCluster.wait_for_step
 
     def __init__(self, machines, directory, environment):
-        self.machines, self._directory, self._environment = machines, directory, environment
+        self.machines, self.working_directory, self.environment = machines, directory, environment
 
     def run(self, *arguments, exit_code=0, timeout=None):
         command = [get_program("floe"), "--cluster", self.machines.get_directory(0), *arguments]
         result = subprocess.run(
-            list(map(str, command)), capture_output=True, text=True, cwd=self._directory, env=self._environment
+            list(map(str, command)), capture_output=True, text=True, cwd=self.working_directory, env=self.environment
         )
         if exit_code not in (None, result.returncode):
             raise CommandError(result)
@@ -59,7 +60,7 @@ def cluster(tmp_path, tmp_path_factory, implementation):
     # UCX identifies a machine by its kernel and its devices, which these machines share.
     variables.update(UCX_TLS="tcp,self", UCX_NET_DEVICES="all")
     variables.update(OMPI_MCA_plm_rsh_num_concurrent="1")  # As its default is for more than 128 machines.
-    with SeparateMachines(4, [tmp_path_factory.getbasetemp(), get_build_directory()]) as machines:
+    with SeparateMachines(4, [tmp_path_factory.getbasetemp(), CHECKOUT, get_build_directory()]) as machines:
         machines.initialize(4, checkpoint_interval="off", node_timeout="5s")
         for node in range(4):
             machines.start(node)
@@ -83,3 +84,14 @@ def test_job_survives_the_loss_of_the_machine_of_mpirun(cluster, ring, implement
     ring.wait_for_events("start", 3)
     # Over TCP, MPI_Finalize of MPICH 4.0.2 often hangs, also without Floe.
     assert ring.finish(must_exit=implementation == "openmpi")["stderr"] == ""
+
+
+def test_signal_save_merges_the_shared_files_of_all_machines(cluster, model):
+    """L766."""
+    model.start(f"REPLACES_DIRECTORY = False{SHARED_MODEL}", "--on=1-3", signal="USR1", rank_count=4)
+    steps = [model.wait_for_start(1)]
+    for count in 2, 3, 4:
+        cluster.run("checkpoint")
+        steps.append(model.wait_for_start(count))
+    assert steps == sorted(set(steps))
+    model.finish()

@@ -7,8 +7,11 @@
 namespace floe {
 namespace {
 
-/// MPI_COMM_SELF in the ABI of MPICH. That of Open MPI has the address of a variable.
-constexpr uintptr_t kMpichSelfCommunicator = 0x44000001;
+/// MPI_COMM_WORLD in the ABI of MPICH, whose version 4.2 makes no progress in a probe of MPI_COMM_SELF. Open MPI's
+/// communicators are the addresses of variables.
+constexpr uintptr_t kMpichWorldCommunicator = 0x44000000;
+/// Valid in every implementation, and rarely used. A probe that finds a message need not make progress.
+constexpr int kProbeTag = 32761;
 
 bool query_mpi_flag(void* library, const char* function_name) {
   int (*query)(int* flag) = nullptr;
@@ -27,12 +30,12 @@ std::function<void()> find_mpi_progress_function() {
       const auto address = reinterpret_cast<uintptr_t>(::dlsym(RTLD_DEFAULT, "ompi_mpi_comm_self"));
       // A program that names the variable has the copy that the library uses.
       const auto own_address = reinterpret_cast<uintptr_t>(::dlsym(library, "ompi_mpi_comm_self"));
-      progress = [probe, communicator = own_address == 0 ? kMpichSelfCommunicator
+      progress = [probe, communicator = own_address == 0 ? kMpichWorldCommunicator
                                         : address != 0   ? address
                                                          : own_address] {
         int flag = 0;
         std::array<uint64_t, 8> status{};
-        probe(0, 0, communicator, &flag, status.data());
+        probe(0, kProbeTag, communicator, &flag, status.data());
       };
     }
   });

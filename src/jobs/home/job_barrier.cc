@@ -58,6 +58,7 @@ void Job::release_stopped_job() {
   release_step_index_ = record_.step_index;
   record_.is_file_version_stale = !record_.saves;
   if (record_.saves) {
+    extend_saved_output();
     record_.saves->stop_outcome = wire::SaveOutcome::kNone;
     record_.saves->continued_version = 0;
   }

@@ -128,6 +128,12 @@ void Job::truncate_output() {
   standby_.handle_output_truncation(offset);
 }
 
+void Job::extend_saved_output() {
+  if (!is_past_save() && record_.saved_output) {
+    record_.saved_output = std::make_unique<wire::StoredOutputT>(output_.mark_position());
+  }
+}
+
 void Job::end_save_attempt() {
   wire::SaveRecordT& saves = *record_.saves;
   saves.stop_outcome = std::exchange(saves.reported_outcome, SaveOutcome::kNone);
@@ -185,15 +191,20 @@ void Job::capture_saves(wire::JobRecordT& record) const {
     return;
   }
   wire::SaveRecordT& saves = *record.saves;
-  if (record.state == wire::JobState::kRunning && is_past_save() && get_stop_outcome() != SaveOutcome::kSaved &&
-      !can_save_as_unstarted()) {
+  const bool holds_earlier_save = record.state == wire::JobState::kRunning && is_past_save() &&
+                                  get_stop_outcome() != SaveOutcome::kSaved && !can_save_as_unstarted();
+  if (holds_earlier_save) {
     count_probe<"jobs.cut_holds_earlier_save">();
-    saves.is_behind = get_stop_outcome() != SaveOutcome::kUnchanged;
+    // Ranks that have not reached their first call may have run steps. Only their output can show that.
+    const std::optional<wire::StoredOutputT> position = find_saved_output(record);
+    saves.is_behind =
+        get_stop_outcome() != SaveOutcome::kUnchanged ||
+        (!cluster_.is_holding_for_checkpoint() && position && output_.get_end_offset() > position->dropped_byte_count);
     saves.rank_step_index = saves.saved_step_index;
   }
   if (can_save_as_unstarted()) {
     record.saved_output.reset();
-  } else if (const auto position = saves.is_behind ? find_saved_output(record) : std::nullopt) {
+  } else if (const auto position = holds_earlier_save ? find_saved_output(record) : std::nullopt) {
     OutputLog output(*record.output);
     output.truncate_to(*position);
     *record.output = output.to_stored();

@@ -446,6 +446,9 @@ Future<wire::ReportRanksReplyT> LocalTask::handle_rank_report(const wire::Report
         reports_.push_new_event(index_, wire::TaskEventKind::kFileDamaged, path);
       }
     }
+    if (report.has_unflushed_filter) {
+      reports_.push_new_event(index_, wire::TaskEventKind::kFileDamaged, "/dev/stdout");
+    }
   }
   if (report.continues_ranks && !withheld_output_) {
     withheld_output_ = WithheldOutput();

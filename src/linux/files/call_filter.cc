@@ -333,6 +333,10 @@ void CallFilter::install_filter(int socket, bool may_disable_setuid) const {
   }
 }
 
+bool is_observed_call(int64_t number) {
+  return number == SYS_mmap || std::ranges::count(kFileCalls, number) + std::ranges::count(kLegacyCalls, number) > 0;
+}
+
 FileDescriptor receive_listener(int socket) {
   DescriptorMessage message;
   int listener = -1;

@@ -81,6 +81,9 @@ class CallFilter {
   std::vector<sock_filter> instructions_;
 };
 
+/// Whether the filter can make the system call `number` wait.
+bool is_observed_call(int64_t number);
+
 /// Returns the listener that is queued on `socket`, or an empty descriptor.
 FileDescriptor receive_listener(int socket);
 
