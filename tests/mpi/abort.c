@@ -22,7 +22,7 @@ int main(int argument_count, char** arguments) {
   FILE* file = fopen(path, "r");
   if (file != NULL && (fscanf(file, "%15s", state) != 1 || fclose(file) != 0)) return 9;
   if (rank == rank_count - 1 && (file = fopen(".cache/starts", "a")) != NULL) fprintf(file, "%s\n", state), fclose(file);
-  for (int step = 0;; ++step) {
+  for (int step = 0, abort_count = 0;; ++step) {
     int must_exit = is_signaled;
     MPI_Allreduce(MPI_IN_PLACE, &must_exit, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     struct stat status;
@@ -33,7 +33,7 @@ int main(int argument_count, char** arguments) {
       fputs(must_abort ? "partial" : "complete", file);
       fclose(file);
     }
-    if (must_abort) MPI_Abort(MPI_COMM_WORLD, atoi(arguments[1]));
+    if (must_abort && abort_count++ == 0) MPI_Abort(MPI_COMM_WORLD, atoi(arguments[1]));
     if (must_exit) return 0; /* Without MPI_Finalize. */
     if (must_save) floe_complete_save(1);
     usleep(5000);

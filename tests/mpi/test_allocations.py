@@ -131,10 +131,10 @@ def test_resume_outside_an_allocation_lasts(cluster, model, start_command):
     command.terminate()
     command.wait()
     cluster.run("resume", "model")
-    model.wait_for_start(2)
-    cluster.run("restore", "--yes")
-    step = model.wait_for_start(3)
+    step = model.wait_for_start(2)
     cluster.wait_for_step("model", step + 1200)  # At least 6 s, where a job waits 5 s for its command.
+    cluster.run("restore", "--yes")
+    model.wait_for_start(3)
     assert cluster.get_job("model")["state"] == "running"
 
 
