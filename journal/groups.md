@@ -40,7 +40,7 @@ Each repeated attempt takes a new `rollback_version`, so the jobs that a failed 
 power-on restores.
 
 **A partial freeze** is a cut of fewer groups (`leader/cuts/partial_freeze.h`). A silent node that is no home can be left out. A silent home cannot, since it has
-directory shards of every group. An alarm therefore drops it after half of the deadline, and gives up its groups: otherwise the power cut would lose all groups.
+directory shards of every group. An alarm therefore drops it at [the last moment](bugs/L726-alarm-discards-group-too-early.md), and gives up its groups: otherwise the power cut would lose all groups.
 A plain freeze never discards a plain client's write.
 
 ## Rejected
@@ -55,7 +55,7 @@ A plain freeze never discards a plain client's write.
 
 ## Tests
 
-`floe-sim --groups`, and every eighth default seed, run jobs and plain clients in several groups, with group checkpoints and restores, under the usual faults.
+`floe-sim --groups`, and every even default seed, run jobs and plain clients in several groups, with group checkpoints and restores, under the usual faults.
 `GroupOracle` checks that a group is rolled back only for a permitted cause, and to a cut of its own. `sim/group_test.cc` scripts partial freezes and interrupted rollbacks.
 `tests/bindings/test_groups.py` and `test_group_faults.py` use real processes.
 

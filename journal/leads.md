@@ -2,15 +2,12 @@
 
 ## Failing seeds
 
-At 81981bc8, 9 of the 10,000 seeds from 7000001 failed. None of these has a fix or a scripted test. A seed replays only on the code that it names.
+At 81981bc8, 9 of the 10,000 seeds from 7000001 failed. Those below have no fix or scripted test. A seed replays only on the code that it names.
 The events were traced in a debugger, but the causes are inferred.
 
 | Seed and code | What happens | What is known |
 |---|---|---|
-| 7003136 | A completed freeze depends on one disk. | [L662](bugs/L662-freeze-with-one-seal.md) |
 | 7002516 | A named file lacks a record. | [L663](bugs/L663-kill-during-lapsed-lease.md) |
-| 7002098, 7002731, 7003664 | A freeze with a deadline of 1 to 5 s cuts inside a step too early. | An outdated commit time of 0.4 to 1.6 s makes the predicted flush exceed the deadline. The freeze's own first commit could bound it. |
-| 7000519 | A needless rollback | After an election, a job's home recorded a host as active that had already restarted. The leader should refuse that. |
 | 7007955 | An early cut; the oracle's fault | An outage joined an alarm with a reported runtime of 0 s, but the oracle uses the true runtime. |
 | 7000240 | A file has records twice; the simulator's fault | A dropped node woke and flushed. A simulated flush does not wait for the lease, as a real write does. |
 | 7004704 | An access after a group's rollback; the simulator's fault | The simulated mapping disconnects no client, and a restore of all groups ended the oracle's allowance. The store probably reached only the discarded generation. |

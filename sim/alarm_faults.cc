@@ -43,6 +43,17 @@ void break_disk(CheckedCluster& cluster, FaultInjector& faults, Random& random, 
   }
 }
 
+/// Queues hundreds of snapshots of the last cut, each of which needs a commit, and some of the live space.
+void start_snapshot_burst(CheckedCluster& cluster, Random& random) {
+  const ClusterRecord& record = cluster.get_record();
+  const wire::StoredCutT* cut = find_base_cut(record, kDefaultGroup);
+  for (size_t count = draw_below(random, 400); count > 0; --count) {
+    const wire::OpenExportRequestT request{
+        .region = "shared", .cut = cut != nullptr && count % 50 != 0 ? cut->id : kNoCut, .yields_to_freeze = true};
+    cluster.call<wire::OpenExportReplyT>(cluster.connect(draw_element(random, record.homes)), request).detach();
+  }
+}
+
 class FaultyAlarm {
  public:
   FaultyAlarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, PlainClients& clients)
@@ -283,10 +294,16 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
     const std::vector<NodeId> holders = list_holders(cluster.get_record());
     const NodeId victim = draw_element(random, holders);
     const Duration spare_time = from_seconds(status->deadline_seconds - status->predicted_freeze_seconds);
-    if (std::min(holders.size(), cluster.get_record().controllers.size()) >= 3 && spare_time > kHangDetectionTime &&
-        faults.may_lose_disk(victim) && !faults.has_corrupt_disk()) {
+    const bool breaks_disk = std::min(holders.size(), cluster.get_record().controllers.size()) >= 3 &&
+                             spare_time > kHangDetectionTime && faults.may_lose_disk(victim) &&
+                             !faults.has_corrupt_disk();
+    if (breaks_disk) {
       cluster.get_cut_oracle().record_node_loss();
       break_disk(cluster, faults, random, victim);
+    }
+    if (draw_chance(random, 0.3)) {
+      start_snapshot_burst(cluster, random);
+      scheduler.run_for(5ms);
     }
     cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
     const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
@@ -295,6 +312,12 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
     FLOE_CHECK(reply && reply->outcome == wire::CutOutcome::kCompleted,
                "the status was PROTECTED, with {:.1f} s of {:.1f} s, but: {}", status->predicted_freeze_seconds,
                status->deadline_seconds, reply ? reply->reason : reply.error().message);
+    for (const wire::StoredCutT& part : list_base_cuts(cluster.get_record())) {
+      for (const auto& job : part.jobs) {
+        FLOE_CHECK(breaks_disk || !job->is_interrupted_by_cut,
+                   "the status was PROTECTED, but the freeze interrupted job {}: {}", job->name, job->reason);
+      }
+    }
     count_probe<"sim.protected_alarm_survived">();
     return faults.cycle_power();
   }

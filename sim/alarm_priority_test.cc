@@ -1,4 +1,5 @@
 // An alarm comes before the commits, thaws, exports and verifications that were requested earlier.
+#include "env/metadata_store.h"
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -55,6 +56,52 @@ TEST_P(AlarmDuringBurstTest, WaitsForOneCommitOfTheBurstAtATime) {
   expect_completed(raise_alarm(3s));
   cycle_power();
   EXPECT_EQ(load(kNode1, first_page), 1);
+}
+
+// L703. A list of unsynced files fills three quarters of the record.
+TEST_F(AlarmPriorityTest, ClientsLeaveRoomInTheRecordForACut) {
+  start_cluster();
+  store(kNode1, first_page, 1);
+  Packet packet =
+      wire::encode(wire::RecordUnsyncedFilesRequestT{.paths = {std::string(kMaxMetadataValueSize / 4 * 3, 'x')}});
+  wire::set_envelope(packet, wire::MessageKind::kRequest, UINT32_MAX, cluster->get_record().generation);
+  cluster->get_machine(kNode1).network.send(kNode0, Lane::kControl, std::move(packet), kForever);
+  ASSERT_TRUE(wait_until([this] { return !cluster->get_record().unsynced_task_files.empty(); }));
+  const wire::OpenRegionRequestT request{.name = "other", .size = kPageSize};
+  EXPECT_TRUE(cluster->run(cluster_operator->call<wire::RegionT>(request)).has_error(ErrorCode::kNoSpace));
+  expect_completed(raise_alarm(30s));
+}
+
+// L704.
+TEST_F(AlarmPriorityTest, AlarmOvertakesAThawThatWaitsForAFreeze) {
+  start_job_with_step(1h);
+  store(kNode2, first_page, 2);
+  cluster_operator->save_cut({.kind = wire::CutKind::kFreeze, .deadline_seconds = 240}).detach();
+  run_for(2s);
+  Future<> thaw = cluster_operator->thaw();
+  run_for(2s);
+  expect_completed(raise_alarm(15s));
+  EXPECT_TRUE(cluster->run(std::move(thaw)).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(cluster->get_record().mode, wire::Mode::kFrozen);
+}
+
+// H715. The second outage begins while the mark of the first is being removed.
+TEST_F(AlarmPriorityTest, OutageJustAfterAThawThawsAgain) {
+  options.node.ups_urls = {"nut://simulated/ups"};
+  options.world.metadata.latency = 300ms;
+  const auto wait_for_mode = [this](wire::Mode mode) {
+    return wait_until([&] { return cluster->get_record().mode == mode; });
+  };
+  for (Duration delay = 0s; delay < 1s; delay += 100ms) {
+    start_cluster();
+    for (int outage_count = 0; outage_count < 2; ++outage_count) {
+      cluster->get_world().ups.begin_outage();
+      ASSERT_TRUE(wait_for_mode(wire::Mode::kFrozen));
+      cluster->get_world().ups.end_outage();
+      ASSERT_TRUE(wait_for_mode(wire::Mode::kRunning)) << "with a delay of " << to_seconds(delay) << " s";
+      run_for(delay);
+    }
+  }
 }
 
 // W712.

@@ -203,10 +203,12 @@ void GroupOracle::check_access(NodeId node, const Participant& participant, cons
              access.client, node, page, name);
   Group& group = groups_[name];
   Contents& contents = group.contents;
-  const bool is_current =
-      participant.get_generation() == contents.position.generation &&
-      participant.get_groups().get_rollback_version(name) >= contents.position.rollback_version &&
-      (participant.get_groups().check_client(access.client) || get_group(record_, name).is_rolling_back);
+  // A client that a rollback has ended may use the old pages until that rollback, or a restore of all groups, is done.
+  const bool is_rollback_open =
+      participant.get_groups().get_rollback_version(name) > contents.position.rollback_version;
+  const bool is_current = participant.get_generation() == contents.position.generation &&
+                          participant.get_groups().get_rollback_version(name) >= contents.position.rollback_version &&
+                          (participant.get_groups().check_client(access.client) || is_rollback_open);
   // A client of an earlier generation may run until its node learns of the restore, which precedes the first store.
   if (participant.get_generation() < contents.position.generation && contents.position.store_count == 0) {
     return;
@@ -240,6 +242,12 @@ GroupOracle::Positions GroupOracle::get_positions() const {
     }
   }
   return positions;
+}
+
+bool GroupOracle::is_saved(const std::string& group, const Position& position) const {
+  const Position saved = get_saved_contents(record_, group).position;
+  return position.store_count == 0 || (saved.generation == position.generation &&
+                                       saved.rollback_version == position.rollback_version && saved >= position);
 }
 
 void GroupOracle::check_cut_reply(const wire::CutRequestT& request, const Positions& start, bool is_delayed,

@@ -52,6 +52,8 @@ class GroupOracle {
 
   /// Omits the groups that are rolling back.
   Positions get_positions() const;
+  /// Whether the base cut of `group` holds its stores up to `position`.
+  bool is_saved(const std::string& group, const Position& position) const;
   /// `start` is from the time of the request. If it `is_delayed` by a paused node, a rollback may precede its arrival.
   void check_cut_reply(const wire::CutRequestT& request, const Positions& start, bool is_delayed,
                        const wire::CutReplyT& reply);

@@ -74,7 +74,6 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.report_redirected",
     "jobs.retired_process_killed",
     "power.detach_overdue",
-    "sim.alarm_discarded_group",
     "store.busy_set_skipped",
     "store.damaged_batch_header",
     "store.deferred_read",
@@ -120,7 +119,7 @@ uint64_t run_default_scenario(const Options& options, uint64_t seed) {
 
 /// Returns the trace hash.
 uint64_t run_scenarios(const Options& options, uint64_t seed) {
-  constexpr uint64_t kGroupSeedInterval = 8;
+  constexpr uint64_t kGroupSeedInterval = 2;
   uint64_t trace_hash = options.has_only_groups ? 0 : run_default_scenario(options, seed);
   if (options.has_only_groups || seed % kGroupSeedInterval == 0) {
     trace_hash ^= Simulation(draw_group_scenario(seed, options.limits)).run();
@@ -216,7 +215,7 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->transform(CLI::CheckedTransformer(floe::sim::get_event_kinds()).description(""));
   app.add_flag("--groups", options.has_only_groups,
-               "Run only the scenario with named groups. Default: after the other, for every 8th seed");
+               "Run only the scenario with named groups. Default: after the other, for every even seed");
   app.add_flag("--backups", options.always_has_backups, "Write and restore backups. Default: for every 7th seed");
   app.add_flag("--require-probes", options.requires_probes, "Fail if a probe never ran");
   app.add_option("--jobs", options.job_count, "The number of seeds to run at once")->check(CLI::PositiveNumber);

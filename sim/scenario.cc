@@ -59,6 +59,7 @@ void draw_events(Random& random, const ScenarioLimits& limits, Scenario& scenari
   std::vector<EventKind> kinds = limits.event_kinds;
   if (kinds.empty()) {
     std::ranges::copy(std::views::values(get_event_kinds()), std::back_inserter(kinds));
+    std::erase(kinds, EventKind::kSilentWriterAlarm);  // `draw_group_scenario` adds it.
   }
   scenario.event_kinds = {EventKind::kCheckpoint};
   for (size_t count = 2 + draw_below(random, 8); count > 0; --count) {
@@ -136,7 +137,8 @@ const std::map<std::string, EventKind>& get_event_kinds() {
                                                          {"shutdown", kShutdown},
                                                          {"low-battery", kLowBattery},
                                                          {"suspend", kSuspend},
-                                                         {"view-change-alarm", kViewChangeAlarm}};
+                                                         {"view-change-alarm", kViewChangeAlarm},
+                                                         {"silent-writer-alarm", kSilentWriterAlarm}};
   return kinds;
 }
 
@@ -207,6 +209,9 @@ Scenario draw_group_scenario(uint64_t seed, const ScenarioLimits& limits) {
   for (size_t count = 0; count < 4 && limits.event_kinds.empty(); ++count) {
     scenario.event_kinds.push_back(
         draw_one_of(random, {kRestore, kRestore, kCrash, kLongPause, kLongPartition, kRestart, kAlarm, kFreeze}));
+  }
+  if (limits.event_kinds.empty() && draw_chance(random, 0.5)) {
+    scenario.event_kinds.insert(scenario.event_kinds.end(), 2, kSilentWriterAlarm);
   }
   return scenario;
 }

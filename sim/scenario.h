@@ -43,6 +43,7 @@ enum class EventKind : uint8_t {
   kLowBattery,
   kSuspend,
   kViewChangeAlarm,
+  kSilentWriterAlarm,
 };
 
 /// Every kind, by its name on the command line.

@@ -5,6 +5,7 @@
 #include "sim/alarm_faults.h"
 #include "sim/env/sampling.h"
 #include "sim/recovery.h"
+#include "sim/silent_writer_alarm.h"
 #include "sim/view_change_alarm.h"
 #include "sim/virtual_time_log.h"
 #include "wire/transfer_limit.h"
@@ -180,6 +181,10 @@ void Simulation::run_event(EventKind kind) {
       run_view_change_alarm(cluster_, operator_, faults_, power_, get_plain_clients(), uneven_job_);
       recover();
       return uneven_job_.finish();
+    case EventKind::kSilentWriterAlarm:
+      recover();
+      wait_for_thaws();
+      return run_silent_writer_alarm(cluster_, operator_, faults_);
     case EventKind::kUpsSilence:
       return power_.silence_ups();
     case EventKind::kShutdown:

@@ -10,5 +10,6 @@ State: fixed
 - **Second cause.** Seed 1645 cut after 2.0 of 5 s. The part of the flush that was taken to remain with no dirty page included 1.3 s to fill the pipeline to slow disks,
   which the early flush removes. The first half of the wait now leaves it out.
 - **Third cause.** Seed 4000355 cut after 0.9 of 5 s. The leader's only sample of the commit time was 38 s old, from a disk that had been slow then. It now repeats a commit every 10 s
-  while one takes over a twentieth of the deadline. A freeze within 10 s of the slowdown's end still uses the old sample.
-- **Tests.** `AlarmAfterManyWrites`, `FreezeOnSlowDisksWaitsForHalfOfItsTime` and `FreezeWaitsForHalfOfItsTimeLongAfterSlowCommits`.
+  while one takes over a twentieth of the deadline.
+- **Fourth cause.** Seeds 7002098, 7002731 and 7003664 froze within those 10 s. A freeze that finds such a sample now publishes its first commit, and so measures the time anew.
+- **Tests.** `AlarmAfterManyWrites`, `FreezeOnSlowDisksWaitsForHalfOfItsTime`, `FreezeJustAfterSlowCommitsWaitsForHalfOfItsTime` and `FreezeWaitsForHalfOfItsTimeLongAfterSlowCommits`.

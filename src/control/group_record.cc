@@ -127,6 +127,7 @@ void set_alarmed(ClusterRecord& record, bool is_alarmed) {
   if (!std::exchange(record.is_alarmed, is_alarmed) && is_alarmed) {
     record.alarm_version = record.version + 1;
     record.omitted_groups.clear();
+    record.cut_deadline = {};
   }
 }
 

@@ -55,6 +55,7 @@ Future<> Broadcaster::publish() {
         co_await tree_.gather(subtract_nodes(participants, monitor_.select_unreachable(participants)), confirmation,
                               kAnyGeneration, kMemberFileTimeout);
       }
+      seal_count_ = sealed_count;
       published_version_ = std::max(published_version_, request.record->version);
       publish_time_ = std::min(publish_time_.value_or(kForever), router_.get_clock().now() - start_time);
       published_.notify_all();
@@ -91,13 +92,21 @@ bool Broadcaster::blocks_takeover(NodeId node) const {
          2 * full_nodes_.size() <= list_attached_nodes(record).size();
 }
 
-// No node is dropped once a freeze has committed, so a dead one would block its report, and any new leader.
+// No node is dropped once a freeze has committed, so a dead one would block its report, and any new leader. The second
+// seal, without which one lost disk loses the freeze, is awaited for the node timeout.
 bool Broadcaster::is_bypassed(NodeId node) const {
   const ClusterRecord& record = writer_.get_record();
-  return contains_node(bypassed_nodes_, node) || has_failed_disk(node) || blocks_takeover(node) ||
-         (full_nodes_.contains(node) && is_disk_excluded(*find_member(record, node))) ||
-         (record.mode == wire::Mode::kFrozen &&
-          std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time()) >= kLeaderlessTimeout);
+  if (contains_node(bypassed_nodes_, node) || has_failed_disk(node) || blocks_takeover(node) ||
+      (full_nodes_.contains(node) && is_disk_excluded(*find_member(record, node)))) {
+    return true;
+  }
+  const Duration silence = std::min(monitor_.get_silence(node), monitor_.get_quorum_contact_time());
+  if (record.mode != wire::Mode::kFrozen || silence < kLeaderlessTimeout) {
+    return false;
+  }
+  const std::vector<NodeId> nodes = list_participants(record);
+  return silence >= from_seconds(record.node_timeout_seconds) ||
+         nodes.size() - monitor_.select_unreachable(nodes).size() >= 2;
 }
 
 Future<std::vector<NodeId>> Broadcaster::request_seals(std::vector<NodeId> nodes,

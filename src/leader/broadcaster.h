@@ -31,8 +31,12 @@ class Broadcaster : public AsyncScope {
   /// Before the first it is twice the fastest `publish`: that syncs the seals and the member files, and etcd syncs
   /// twice too.
   Duration get_commit_time() const { return commit_time_.value_or(2 * publish_time_.value_or(0s)); }
+  /// Whether that time is a large part of a freeze's `total_time`.
+  bool is_commit_slow(Duration total_time) const { return get_commit_time() > total_time / 20; }
   /// The newest version that `publish` has completed.
   uint64_t get_published_version() const { return published_version_; }
+  /// The number of nodes whose seals completed the last publication.
+  size_t get_seal_count() const { return seal_count_; }
   /// Whether the disk of `node` has failed to store a seal since the node's last report.
   bool has_unreported_seal_failure(NodeId node) const;
 
@@ -116,6 +120,7 @@ class Broadcaster : public AsyncScope {
   RecordWriter& writer_;
   Monitor& monitor_;
   uint64_t published_version_ = 0;
+  size_t seal_count_ = 0;
   std::optional<Duration> publish_time_;
   std::optional<Duration> commit_time_;
   Duration previous_commit_time_ = kForever;

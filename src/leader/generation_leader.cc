@@ -84,7 +84,7 @@ Future<wire::CutReplyT> GenerationLeader::save_cut(wire::CutRequestT request) {
     return cuts_.save_cut(request);
   }
   if (request.is_alarm) {
-    context_.monitor.note_unrecorded_alarm();
+    cuts_.record_alarm_before_start(request);
   }
   return Error{ErrorCode::kUnavailable, add_disk_failures(context_, "the leader is starting")};
 }
@@ -112,7 +112,8 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
     context_.request_gate.record_freeze_request();
   }
   // An existing freeze answers the request with no new cut, and a successor may have thawed it.
-  if (context_.get_record().mode == wire::Mode::kFrozen) {
+  const bool was_frozen = context_.get_record().mode == wire::Mode::kFrozen;
+  if (was_frozen) {
     co_await leases_.confirm_leadership();
     co_await context_.writer.wait_for_queued_updates();  // Commits the time of the request.
   }
@@ -139,6 +140,10 @@ Future<wire::CutReplyT> GenerationLeader::handle_cut_request(wire::CutRequestT r
                                newest_cut, reply.reason);
   }
   limit_redundancy(context_, reply);
+  if (!was_frozen) {  // A node that the publication has left out may not have the seal yet.
+    reply.redundancy =
+        std::min<size_t>(reply.redundancy + 1, std::max<size_t>(context_.broadcaster.get_seal_count(), 1)) - 1;
+  }
   co_return std::move(reply);
 }
 

@@ -23,9 +23,11 @@ class GenerationLeader : public AsyncScope {
   /// Finishes or fails what an earlier leader left open, lets the nodes run, and starts to serve requests.
   Future<> start();
   bool is_serving() const { return is_serving_; }
-  /// Also while an inherited view change waits for a lost node, since an alarm would prevent the rollback that ends
-  /// it.
-  bool can_thaw() const { return stops_.is_active(); }
+  /// Also while `start` waits for a lost node, since an alarm would prevent the rollback that ends that wait.
+  bool can_thaw() const {
+    return stops_.is_active() ||
+           (context_.get_record().is_alarmed && context_.get_record().mode == wire::Mode::kRunning);
+  }
   CutId get_pending_cut() const { return cuts_.get_pending_cut(); }
   bool is_freezing() const { return cuts_.is_freezing(); }
   /// Whether writes are stopped for a freeze whose outcome was reported as unknown, and whose commit is in flight.

@@ -6,6 +6,7 @@
 #include "control/revocation.h"
 #include "control/term.h"
 #include "control/timing.h"
+#include "leader/cuts/alarm_record.h"
 #include "leader/membership/instance_ids.h"
 #include "leader/status.h"
 

@@ -16,16 +16,12 @@ struct LeaderContext {
   Broadcaster& broadcaster;
   HaltGate& halt_gate;
   RequestGate& request_gate;
-  /// The deadline of the cut that the previous leader was preparing, if it is known.
+  /// The deadline of the previous leader's alarm, if it is known.
   std::optional<TimePoint> inherited_cut_deadline;
   /// Each running `verify_cut` holds a copy. No compaction starts meanwhile, since it would make them start again.
   std::shared_ptr<void> verification_token = std::make_shared<bool>();
   /// The roots that they read. Sweeps keep their stripes while there is room, even if their cuts expire.
   mutable std::vector<std::weak_ptr<const wire::BlobT>> verified_roots;
-
-  /// From then on an alarm drops a silent node that other groups need, with its writes. PartialFreeze sets it.
-  mutable TimePoint group_discard_time =
-      inherited_cut_deadline ? clock.now() + (*inherited_cut_deadline - clock.now()) / 2 : TimePoint::max();
 
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }

@@ -76,8 +76,7 @@ void Monitor::mark_unreachable(const std::vector<NodeId>& nodes, Duration silenc
 
 bool Monitor::is_alarmed() const {
   const ClusterRecord& record = writer_.get_record();
-  return record.mode == wire::Mode::kRunning &&
-         (record.is_alarmed || (unrecorded_alarm_time_ && clock_.now() - *unrecorded_alarm_time_ < 2 * kAnswerTimeout));
+  return record.mode == wire::Mode::kRunning && record.is_alarmed;
 }
 
 const wire::NodeReportT& Monitor::get_report(NodeId node) const {

@@ -41,9 +41,7 @@ class Monitor : public AsyncScope {
   /// Spares every later heartbeat and broadcast the wait for `nodes`, until they answer.
   void mark_unreachable(const std::vector<NodeId>& nodes, Duration silence = 0s);
 
-  /// Notes an alarm that the record does not show. The caller repeats this while the alarm lasts.
-  void note_unrecorded_alarm() { unrecorded_alarm_time_ = clock_.now(); }
-  /// Whether an alarm, recorded or not, awaits the commit of its freeze.
+  /// Whether an alarm awaits the commit of its freeze.
   bool is_alarmed() const;
   /// Notes a detach whose deadline is less than the node timeout away. The caller repeats this while it waits.
   void note_urgent_detach() { urgent_detach_time_ = clock_.now(); }
@@ -86,7 +84,6 @@ class Monitor : public AsyncScope {
   Function<void(wire::HeartbeatT&)> prepare_heartbeat_;
   mutable std::map<NodeId, NodeHealth> health_;
   uint64_t round_ = 0;
-  std::optional<TimePoint> unrecorded_alarm_time_;
   std::optional<TimePoint> urgent_detach_time_;
   std::optional<TimePoint> quorum_loss_time_;
   Condition reported_;

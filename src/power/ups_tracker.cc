@@ -58,6 +58,7 @@ void UpsTracker::apply_drained_fraction(TimePoint now) {
   if (const double fraction = std::exchange(initial_drained_fraction_, 0); fraction > 0) {
     reserve_ = std::min(get_reserve(now), from_seconds(to_seconds(deadline_) * (1 - fraction)));
     source_change_time_ = now;
+    is_recovering_ |= reserve_ < deadline_ / 2;
   }
 }
 

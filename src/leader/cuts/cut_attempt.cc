@@ -6,11 +6,13 @@
 #include "coherence/region_map.h"
 #include "control/dirty_credit.h"
 #include "control/disk_state.h"
+#include "control/job_locations.h"
 #include "control/local_groups.h"
 #include "control/timing.h"
 #include "jobs/job_cluster.h"
 #include "leader/capacity/capacity.h"
 #include "leader/capacity/flush_calibration.h"
+#include "leader/cuts/alarm_record.h"
 #include "leader/cuts/retention.h"
 #include "leader/cuts/unsynced_files.h"
 #include "leader/membership/drop_policy.h"
@@ -77,14 +79,14 @@ std::string CutAttempt::describe_progress() const {
   return fmt::format("{} is {}", *cut_ == kNoCut ? "a cut or an export" : fmt::format("cut {}", *cut_), phase_);
 }
 
-Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, bool is_alarm) {
+Future<wire::CutReplyT> CutAttempt::save_cut(wire::CutKind kind, std::optional<TimePoint> alarm_deadline) {
   if (kind != wire::CutKind::kFreeze) {
-    co_return co_await run_phases(kind, is_alarm);
+    co_return co_await run_phases(kind, alarm_deadline);
   }
   const std::vector<NodeId> initial_nodes = list_needed_nodes(context_, groups_);
   const Epoch initial_directory_epoch = context_.get_record().directory_epoch;
   run_in_background("supervising the freeze", supervise_freeze());
-  Result<wire::CutReplyT> reply = co_await run_phases(kind, is_alarm).as_result();
+  Result<wire::CutReplyT> reply = co_await run_phases(kind, alarm_deadline).as_result();
   if (!reply && !has_begun_commit_ && get_remaining_time() > kRetryDelay) {
     Future<bool> drop = wait_for_drop(initial_nodes, initial_directory_epoch);
     const Result<bool> must_restart =
@@ -109,9 +111,6 @@ Future<> CutAttempt::supervise_freeze() {
     co_await sleep_for(context_.clock, kHoldPollPeriod);
   }
   while (!has_begun_commit_) {
-    if (is_alarm_state(stops_.get_freeze_state()) && !context_.get_record().is_alarmed) {
-      context_.monitor.note_unrecorded_alarm();  // It has joined a freeze that began without one.
-    }
     update_early_flush();
     if (restart_without_unneeded_nodes()) {
       count_probe<"control.freeze_restarted_without_node">();
@@ -158,14 +157,14 @@ bool CutAttempt::restart_without_unneeded_nodes() {
   return true;
 }
 
-Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, bool is_alarm) {
+Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, std::optional<TimePoint> alarm_deadline) {
   const std::vector<NodeId> restarted_nodes = context_.monitor.select_restarted(list_needed_nodes(context_, groups_));
   if (!restarted_nodes.empty() && (kind != wire::CutKind::kFreeze || !is_drop_expected(context_))) {
     begin_phase("preparing");
     co_return make_error(ErrorCode::kUnavailable, "{} restarted and lost its memory", describe_nodes(restarted_nodes));
   }
   priority_ = kind == wire::CutKind::kFreeze ? OperationPriority::kFreeze : OperationPriority::kRoutine;
-  Future<> prepared = prepare(is_alarm);
+  Future<> prepared = prepare(alarm_deadline);
   begin_phase("waiting for a step boundary");
   Future<> held = kind == wire::CutKind::kFreeze ? hold_jobs_for_freeze() : hold_jobs_for_checkpoint();
   co_await std::move(held);
@@ -238,19 +237,29 @@ Future<wire::BlobT> CutAttempt::save_image(PageRun range, wire::ExportLeaseT lea
   co_return *image.root;
 }
 
-Future<> CutAttempt::prepare(bool is_alarm) {
+Future<> CutAttempt::prepare(std::optional<TimePoint> alarm_deadline) {
   const bool is_first_attempt = !stops_.is_frozen() && stops_.get_freeze_state() != FreezeState::kAlarmAwaitingJobs;
-  const TimePoint deadline = can_jobs_advance() ? wait_deadline_ : context_.clock.now();
-  return context_.writer.update_unreplicated(
-      [cut = cut_, groups = groups_, is_alarm, is_first_attempt, deadline](ClusterRecord& record) -> Result<> {
-        *cut = record.preparing_cut = ++record.last_cut_id;
-        set_alarmed(record, is_alarm);
-        remove_unused_groups(record, groups);
-        record.is_first_attempt = is_first_attempt;
-        record.cut_deadline = {record.term, deadline.time_since_epoch().count()};
-        ++record.epoch;
-        return Ok{};
-      });
+  if (alarm_deadline && !can_jobs_advance()) {
+    alarm_deadline = std::min(*alarm_deadline, context_.clock.now());
+  }
+  RecordWriter::Mutation begin_cut = [cut = cut_, groups = groups_, alarm_deadline,
+                                      is_first_attempt](ClusterRecord& record) -> Result<> {
+    *cut = record.preparing_cut = ++record.last_cut_id;
+    if (alarm_deadline) {
+      add_alarm(record, *alarm_deadline);
+    }
+    remove_unused_groups(record, groups);
+    record.is_first_attempt = is_first_attempt;
+    ++record.epoch;
+    return Ok{};
+  };
+  Future<> prepared = context_.writer.update_unreplicated(std::move(begin_cut));
+  // The wait for a step must not rest on the time of a commit from a slowdown that has ended.
+  if (priority_ == OperationPriority::kFreeze && context_.broadcaster.is_commit_slow(total_wait_time_) &&
+      has_tasks(context_)) {
+    context_.broadcaster.commit_and_publish([](ClusterRecord& /*record*/) -> Result<> { return Ok{}; }).detach();
+  }
+  return prepared;
 }
 
 void CutAttempt::shorten_waits(TimePoint deadline) {
@@ -432,8 +441,14 @@ Future<CutRoots> CutAttempt::stop_and_capture(PageRun range) {
   begin_phase("stopping the nodes");
   nodes_ = list_nodes_to_stop();
   omitted_nodes_ = subtract_nodes(list_participants(context_.get_record()), nodes_);
-  // A transfer in `range` may wait for an omitted node, and an image must not stall all writers for that long.
-  const Duration stop_timeout = is_image_ && !omitted_nodes_.empty() ? kMaxStopTime : get_remaining_time();
+  // A transfer in `range` may wait for an omitted node. Only an alarm, which ends that wait with a drop, may stall all
+  // writers for that long. A cut also waits for an unchanged node, which is dropped with no loss.
+  const bool may_wait_for_omitted_node = is_image_
+                                             ? omitted_nodes_.empty()
+                                             : is_alarm_state(stops_.get_freeze_state()) ||
+                                                   list_changed_groups(context_.get_record(), omitted_nodes_).empty();
+  const Duration stop_timeout =
+      may_wait_for_omitted_node ? get_remaining_time() : std::min(kMaxStopTime, get_remaining_time());
   // Without named groups, the capture takes all of `range`, so it need not wait until the regions are final.
   const bool is_by_region = !is_image_ && !context_.get_record().groups.empty();
   const GroupScope stopped_groups = is_by_region ? groups_ : GroupScope();

@@ -28,7 +28,8 @@ class CutAttempt : public AsyncScope {
              GroupScope groups = {}, wire::CutCause cause = wire::CutCause::kRequest);
   ~CutAttempt();
 
-  Future<wire::CutReplyT> save_cut(wire::CutKind kind, bool is_alarm);
+  /// With an `alarm_deadline`, the first commit also records the alarm.
+  Future<wire::CutReplyT> save_cut(wire::CutKind kind, std::optional<TimePoint> alarm_deadline);
   /// Saves the pages of `range` as of one instant without making a cut, and records `lease` on that image. It leaves
   /// out the unavailable nodes that are no homes, and fails if a page of `range` needs one of them.
   Future<wire::BlobT> save_image(PageRun range, wire::ExportLeaseT lease);
@@ -80,14 +81,14 @@ class CutAttempt : public AsyncScope {
   void restart_wait();
   void begin_phase(std::string_view phase);
 
-  Future<wire::CutReplyT> run_phases(wire::CutKind kind, bool is_alarm);
+  Future<wire::CutReplyT> run_phases(wire::CutKind kind, std::optional<TimePoint> alarm_deadline);
   /// After a failure: waits for an expected drop, and returns whether a new attempt would differ from this one.
   Future<bool> wait_for_drop(std::vector<NodeId> initial_nodes, Epoch initial_directory_epoch);
   /// Keeps the disks busy until the stop point, and then restarts the attempt if it waits for a node in vain.
   Future<> supervise_freeze();
   EarlyFlush select_early_flush() const;
   void update_early_flush();
-  Future<> prepare(bool is_alarm);
+  Future<> prepare(std::optional<TimePoint> alarm_deadline);
   Future<std::vector<std::string>> poll_unheld_jobs();
   Future<> hold_jobs_for_freeze();
   Future<> hold_jobs_for_checkpoint();

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
+#include "leader/cuts/alarm_record.h"
 #include "leader/membership/drop_policy.h"
 #include "leader/power/power_supervisor.h"
 #include "power/power_summary.h"
@@ -17,13 +18,11 @@ constexpr Duration kMaxRebuildWaitTime = 2s;
 /// With less time than this until its deadline, an alarm reports the failure of its last attempt.
 constexpr Duration kMinAlarmRetryTime = 3 * kRetryDelay;
 constexpr Duration kCommitProbePeriod = 10s;
-/// A commit is slow if this many take the whole deadline.
-constexpr int kSlowCommitsPerDeadline = 20;
 
-/// Whether a node that every cut needs for its unsaved writes is lost.
+/// Whether a node that every cut needs for its unsaved writes is lost, and will not be dropped.
 bool has_lost_writer(const LeaderContext& context) {
   const std::vector<NodeId> needed_nodes = list_needed_nodes(context);
-  return std::ranges::any_of(list_lost_nodes(context), [&](NodeId node) {
+  return !is_drop_expected(context) && std::ranges::any_of(list_lost_nodes(context), [&](NodeId node) {
     return contains_node(needed_nodes, node) && has_changed_since_base_cut(context.get_record(), node);
   });
 }
@@ -33,6 +32,10 @@ bool is_rebuilding(const LeaderContext& context) {
   return has_pending_migration(*record.placement) &&
          context.monitor.select_unreachable(list_participants(record)).empty() &&
          get_redundancy(*record.placement) < get_redundancy(finish_migration(*record.placement));
+}
+
+Duration get_timeout(const LeaderContext& context, const wire::CutRequestT& request) {
+  return request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context.options.deadline;
 }
 
 bool is_frozen(const ClusterRecord& record) { return record.mode == wire::Mode::kFrozen; }
@@ -57,7 +60,7 @@ Future<> refresh_commit_time(const AsyncScope& /*scope*/, const LeaderContext& c
   while (true) {
     co_await sleep_for(context.clock, kCommitProbePeriod);
     const ClusterRecord& record = context.get_record();
-    if (kSlowCommitsPerDeadline * context.broadcaster.get_commit_time() > context.options.deadline &&
+    if (context.broadcaster.is_commit_slow(context.options.deadline) &&
         stops.get_freeze_state() == FreezeState::kRunning && record.mode == wire::Mode::kRunning &&
         !record.is_reassigning && list_unavailable_nodes(context).empty()) {
       RecordWriter::Mutation begin_version = [](ClusterRecord& next_record) -> Result<> {
@@ -81,16 +84,6 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause) {
 
 bool overrides_outage(const LeaderContext& context, ThawCause cause) {
   return cause == ThawCause::kOperator && find_outage(summarize_power(context), true) != nullptr;
-}
-
-Future<> record_inherited_deadline(const LeaderContext& context) {
-  if (!context.inherited_cut_deadline) {
-    return Ok{};
-  }
-  return context.writer.update([deadline = *context.inherited_cut_deadline](ClusterRecord& record) -> Result<> {
-    record.cut_deadline = {record.term, deadline.time_since_epoch().count()};
-    return Ok{};
-  });
 }
 
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
@@ -154,13 +147,31 @@ Future<wire::CutReplyT> CutScheduler::checkpoint_groups(GroupScope groups, wire:
   if (!groups.empty() && !has_group(record, groups.front())) {
     return make_error(ErrorCode::kNotFound, "{:.100} has no region and no job", describe_groups(groups));
   }
+  if (groups.empty() && !record.groups.empty() && cause == wire::CutCause::kPower) {
+    return checkpoint_each_group(cause, deadline);
+  }
   return groups.empty() || record.groups.empty() ? checkpoint(std::move(groups), cause, context_.clock.now(), deadline)
                                                  : find_or_add_checkpointer(groups.front()).save_cut(cause, deadline);
 }
 
+Future<wire::CutReplyT> CutScheduler::checkpoint_each_group(wire::CutCause cause, TimePoint deadline) {
+  std::vector<Future<wire::CutReplyT>> checkpoints;
+  for (const std::string& group : list_groups(context_.get_record())) {
+    if (has_unsaved_state(context_.get_record(), group)) {
+      checkpoints.push_back(find_or_add_checkpointer(group).save_cut(cause, deadline));
+    }
+  }
+  if (checkpoints.empty()) {
+    checkpoints.push_back(checkpoint({}, cause, context_.clock.now(), deadline));
+  }
+  const std::vector<wire::CutReplyT> replies = co_await wait_for_all(std::move(checkpoints));
+  co_return std::ranges::max(replies, {}, [](const wire::CutReplyT& reply) {
+    return std::pair(reply.outcome != wire::CutOutcome::kCompleted, reply.cut);
+  });
+}
+
 Future<wire::CutReplyT> CutScheduler::save_cut(wire::CutRequestT request) {
-  const Duration timeout =
-      request.deadline_seconds > 0 ? from_seconds(request.deadline_seconds) : context_.options.deadline;
+  const Duration timeout = get_timeout(context_, request);
   const TimePoint deadline = context_.clock.now() + timeout;
   const uint64_t initial_failure_count = failed_freeze_count_;
   Future<wire::CutReplyT> pending = request.kind == wire::CutKind::kFreeze
@@ -228,16 +239,30 @@ Future<wire::CutReplyT> CutScheduler::checkpoint(GroupScope groups, wire::CutCau
 }
 
 Future<wire::CutReplyT> CutScheduler::freeze(TimePoint deadline, bool is_alarm) {
-  AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  AsyncMutex& mutex = is_alarm ? thaw_commit_mutex_ : request_mutex_;
+  AsyncMutex::Lock lock = co_await mutex.lock();
+  if (is_alarm) {
+    alarm_raised_.notify_all();
+  }
   co_return co_await join_freeze(std::move(lock), deadline, is_alarm);
+}
+
+void CutScheduler::record_alarm_before_start(const wire::CutRequestT& request) {
+  const Duration timeout = get_timeout(context_, request);
+  alarm_raised_.notify_all();
+  run_in_background("recording the alarm",
+                    record_alarm(context_, context_.clock.now() + timeout - get_report_margin(timeout)));
 }
 
 Future<> CutScheduler::resume_inherited_alarm() {
   AsyncMutex::Lock lock = co_await request_mutex_.lock();
+  if (!context_.get_record().is_alarmed) {
+    co_await context_.writer.wait_for_queued_updates();  // One may be that of `record_alarm_before_start`.
+  }
   if (context_.get_record().is_alarmed) {
     const TimePoint now = context_.clock.now();
-    const TimePoint deadline = context_.inherited_cut_deadline.value_or(now + context_.options.deadline);
-    alarm_deadline_ = deadline;
+    const TimePoint deadline = find_alarm_deadline(context_.get_record()).value_or(now + context_.options.deadline);
+    alarm_deadline_ = std::min(alarm_deadline_, deadline);
     co_await join_freeze(std::move(lock), std::max(deadline, now + kMinPowerDeadline), true);
   }
   co_return Ok{};
@@ -265,6 +290,9 @@ Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock,
     if (attempt_) {
       attempt_->shorten_waits(joined_deadline_);
     }
+  }
+  if (is_alarm) {  // It needs no commit if a new attempt has just queued its own.
+    run_in_background("recording the alarm", record_alarm(context_, report_time));
   }
   request_lock.reset();
   co_return co_await std::move(reply);
@@ -407,7 +435,8 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutC
       attempt_->allow_writes_for_jobs();
     }
   }
-  Future<wire::CutReplyT> pending = attempt_->make_abandonable(attempt_->save_cut(kind, is_freeze && is_alarmed()));
+  Future<wire::CutReplyT> pending = attempt_->make_abandonable(
+      attempt_->save_cut(kind, is_freeze && is_alarmed() ? std::optional(alarm_deadline_) : std::nullopt));
   const Result<wire::CutReplyT> result =
       co_await with_timeout(context_.clock, std::move(pending), deadline - margin / 2 - start_time).as_result();
   if (!result && is_freeze && !attempt.expired() && !attempt_->has_begun_commit() && is_alarmed() == was_alarmed &&
@@ -447,9 +476,10 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutC
   }
   attempt_.reset();
   if (reply.outcome == wire::CutOutcome::kFailed) {
-    RecordWriter::Mutation fail_cut = [keeps_alarm = is_freeze && is_alarmed()](ClusterRecord& record) -> Result<> {
+    RecordWriter::Mutation fail_cut = [is_alarm_withdrawn =
+                                           is_freeze && !is_alarmed()](ClusterRecord& record) -> Result<> {
       record.preparing_cut = kNoCut;
-      set_alarmed(record, keeps_alarm);
+      record.is_alarmed &= !is_alarm_withdrawn;
       return Ok{};
     };
     // A power cut could make the id of an unsealed cut available again, so such an id is not reported.
@@ -465,6 +495,13 @@ Future<wire::CutReplyT> CutScheduler::run_attempt(wire::CutKind kind, wire::CutC
   co_return std::move(reply);
 }
 
+// A cut that has captured the other groups ends sooner than a drop and another cut would.
+bool CutScheduler::is_discard_due(const std::vector<NodeId>& nodes) const {
+  const bool is_flushing_without_nodes = attempt_ && stops_.find_freeze_epoch() && !attempt_->has_begun_commit() &&
+                                         std::ranges::includes(attempt_->get_omitted_nodes(), nodes);
+  return !is_flushing_without_nodes && discard_timer_.is_discard_due(nodes);
+}
+
 void CutScheduler::restart_checkpoint() {
   if (exports_.has_permit()) {
     exports_.restart_image();
@@ -475,16 +512,20 @@ void CutScheduler::restart_checkpoint() {
 }
 
 Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
+  const Future<> alarm = alarm_raised_.wait();
+  const Error overtaken = make_overtaken_error("an alarm was raised");
+  const auto check_no_alarm = [&] { return alarm.is_ready() ? Result<>(overtaken) : Ok{}; };
   const AsyncMutex::Lock lock = co_await request_mutex_.lock();
   co_await context_.request_gate.check_thaw(ticket);
   co_await check_thaw_cause(context_.get_record(), cause);
+  co_await check_no_alarm();
   if (is_alarmed()) {
     stops_.apply_freeze_event(FreezeEvent::kAlarmWithdrawn);
     if (attempt_ && !attempt_->has_begun_commit()) {
       attempt_->abandon();
     }
   }
-  co_await wait_for_freeze_to_end();
+  co_await fail_on_signal(wait_for_freeze_to_end(), alarm_raised_.wait(), overtaken);
   HaltGate::Closure closure;
   if (is_frozen(context_.get_record())) {
     co_await context_.halt_gate.check_nodes_answer();
@@ -492,6 +533,8 @@ Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
     co_await context_.request_gate.check_thaw(ticket);
     co_await context_.halt_gate.check_nodes_answer();
   }
+  AsyncMutex::Lock commit_lock = co_await thaw_commit_mutex_.lock();
+  co_await check_no_alarm();
   RecordWriter::Mutation end_freeze =
       [cause, ticket, is_override = overrides_outage(context_, cause)](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_thaw_cause(record, cause));
@@ -506,8 +549,11 @@ Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
   co_await context_.writer.update(std::move(end_freeze));
   closure.reset();
   stops_.apply_freeze_event(FreezeEvent::kThawCommitted);
+  commit_lock.reset();
   context_.broadcaster.start_publication();
-  co_await stops_.send_directive();
+  if (stops_.is_active()) {
+    co_await stops_.send_directive();
+  }
   co_return Ok{};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leader/cuts/discard_timer.h"
 #include "leader/cuts/export_scheduler.h"
 #include "leader/cuts/group_checkpointer.h"
 #include "leader/cuts/partial_freeze.h"
@@ -14,9 +15,6 @@ Result<> check_thaw_cause(const ClusterRecord& record, ThawCause cause);
 /// Whether a thaw of `cause` overrides a UPS that was on battery when it fell silent.
 bool overrides_outage(const LeaderContext& context, ThawCause cause);
 
-/// Records the inherited deadline of an alarm by this leader's clock, so that the next leader inherits it too.
-Future<> record_inherited_deadline(const LeaderContext& context);
-
 /// Decides which cut runs, and reports each by its deadline.
 ///
 /// Checkpoints run one at a time, and so do export images. A freeze abandons both, and a second freeze joins the first.
@@ -30,7 +28,12 @@ class CutScheduler : public AsyncScope {
   Future<> run();
 
   Future<wire::CutReplyT> save_cut(wire::CutRequestT request);
-  /// Fails with kConflict if a machine may halt, and with kUnavailable while a silent one may have halted.
+  /// For a leader that cannot run a cut yet. `run` then begins the freeze.
+  void record_alarm_before_start(const wire::CutRequestT& request);
+  /// Whether an alarm can wait no longer for the silent `nodes`. See DiscardTimer.
+  bool is_discard_due(const std::vector<NodeId>& nodes) const;
+  /// Fails with kConflict if a machine may halt or an alarm arrives before its commit, and with kUnavailable while a
+  /// silent machine may have halted.
   Future<> thaw(ThawCause cause, wire::RequestTicket ticket);
   ExportScheduler& get_exports() { return exports_; }
 
@@ -74,6 +77,9 @@ class CutScheduler : public AsyncScope {
 
   GroupCheckpointer& find_or_add_checkpointer(const std::string& group);
   Future<wire::CutReplyT> checkpoint_groups(GroupScope groups, wire::CutCause cause, TimePoint deadline);
+  /// Gives each group with unsaved state its own cut, so that none waits for another's step. Returns a failed reply,
+  /// or else that of the newest cut.
+  Future<wire::CutReplyT> checkpoint_each_group(wire::CutCause cause, TimePoint deadline);
   void record_completed_cut(const wire::CutReplyT& reply, TimePoint start_time);
   Future<wire::CutReplyT> freeze(TimePoint deadline, bool is_alarm);
   Future<wire::CutReplyT> join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm);
@@ -109,8 +115,11 @@ class CutScheduler : public AsyncScope {
   std::shared_ptr<CutAttempt> attempt_;
   AsyncMutex checkpoint_mutex_;
   ExportScheduler exports_;
-  /// Orders the requests to freeze and to thaw.
+  /// Orders the thaws and the freezes that are no alarms.
   AsyncMutex request_mutex_;
+  /// An alarm waits only for a thaw that is committing. It makes all other waiting thaws fail.
+  AsyncMutex thaw_commit_mutex_;
+  Condition alarm_raised_;
   std::vector<FreezeWaiter> freeze_waiters_;
   /// The earliest time by which one of the `freeze_waiters_` that joined a running freeze needs it to complete.
   TimePoint joined_deadline_ = TimePoint::max();
@@ -123,6 +132,7 @@ class CutScheduler : public AsyncScope {
   std::string last_freeze_failure_;
 
   PartialFreeze partial_freeze_{context_};
+  DiscardTimer discard_timer_{context_};
   /// For all groups, and for each by itself.
   std::map<GroupScope, CompletedCut> last_cuts_;
   std::map<std::string, GroupCheckpointer> checkpointers_;

@@ -13,19 +13,17 @@ namespace floe {
 
 void PartialFreeze::begin_freeze() {
   start_version_ = context_.get_record().version;
-  omission_time_ = context_.group_discard_time = TimePoint::max();
+  omission_time_ = TimePoint::max();
   saved_groups_.clear();
 }
 
 // Half of the time remains for the other groups. An alarm keeps trying afterwards, so it need not wait that long.
 void PartialFreeze::add_request(TimePoint deadline, bool is_alarm) {
   const TimePoint now = context_.clock.now();
-  const TimePoint half_time = now + (deadline - now) / 2;
-  omission_time_ = std::min(omission_time_, half_time);
+  omission_time_ = std::min(omission_time_, now + (deadline - now) / (is_alarm ? 4 : 2));
   if (is_alarm) {
     const Duration lease_time = get_lease_time(context_.options.node_timeout, context_.get_record().members.size());
     omission_time_ = std::min(omission_time_, now + lease_time);
-    context_.group_discard_time = std::min(context_.group_discard_time, half_time);
   }
 }
 

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
-#include "leader/cuts/checkpoint_hold.h"
+#include "leader/cuts/alarm_record.h"
 #include "leader/cuts/export_leases.h"
 #include "leader/disks/disk_health.h"
 #include "store/placement.h"
@@ -30,24 +30,36 @@ bool can_readmit(const LeaderContext& context, NodeId node) {
          depends_on_node(*record.placement, node);
 }
 
-// An alarm rolls groups back only to save others. It waits for as long as it can before it discards what no job
-// recomputes, and does that only if the other groups cannot be saved without the drop.
-void permit_rollbacks(const LeaderContext& context, bool is_prediction, DropPlan& plan) {
+/// Whether one of `groups` has state that neither its last cut nor a partial freeze of this alarm holds.
+bool needs_freeze(const ClusterRecord& record, const GroupScope& groups) {
+  return std::ranges::any_of(groups, [&](const std::string& group) {
+    return has_unsaved_state(record, group) &&
+           (!has_partial_freeze(record) || std::ranges::count(record.omitted_groups, group) > 0);
+  });
+}
+
+// An alarm rolls groups back only to save others. Unless a restart has already destroyed the writes, it does that at
+// the last moment, and only if no cut has saved the others by then, for whatever reason. A named group whose jobs
+// recompute the loss need not wait that long. The default group does, as it would with no other group.
+void permit_rollbacks(const LeaderContext& context, DropConditions conditions, DropPlan& plan) {
   const ClusterRecord& record = context.get_record();
   if (record.groups.empty()) {
     return;
   }
   const bool are_writers_lost =
-      is_prediction || list_changed_groups(record, subtract_nodes(plan.nodes, list_lost_nodes(context))).empty();
+      list_changed_groups(record, subtract_nodes(plan.nodes, list_lost_nodes(context))).empty();
   if (!context.monitor.is_alarmed()) {
-    plan.may_roll_back = are_writers_lost;
+    plan.may_roll_back = are_writers_lost || conditions.will_nodes_be_lost;
     return;
   }
-  const GroupScope other_groups = list_other_groups(record, list_changed_groups(record, plan.nodes));
+  const std::vector<std::string> changed_groups = list_changed_groups(record, plan.nodes);
+  const GroupScope other_groups = list_other_groups(record, changed_groups);
   if (!other_groups.empty()) {
-    plan.may_discard_writes = (is_prediction || context.clock.now() >= context.group_discard_time) &&
-                              subtract_nodes(plan.nodes, list_needed_nodes(context, other_groups)) != plan.nodes;
-    plan.may_roll_back = plan.may_discard_writes || (are_writers_lost && !is_prediction);
+    plan.may_discard_writes =
+        list_changed_groups(record, context.monitor.select_restarted(plan.nodes)) == changed_groups ||
+        (conditions.is_discard_due && needs_freeze(record, other_groups));
+    plan.may_roll_back =
+        plan.may_discard_writes || (are_writers_lost && std::ranges::count(changed_groups, kDefaultGroup) == 0);
   }
 }
 
@@ -112,14 +124,14 @@ std::vector<NodeId> DropPlan::list_removed_nodes() const {
   return removed_nodes;
 }
 
-DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, bool is_prediction) {
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, DropConditions conditions) {
   DropPlan plan{.nodes = std::move(nodes), .damaged_nodes = list_faulty_disks(context)};
   for (const NodeId node : list_participants(context.get_record())) {
     if (contains_node(plan.nodes, node) && can_readmit(context, node)) {
       plan.readmitted_process_ids.emplace(node, context.monitor.get_report(node).process_id);
     }
   }
-  permit_rollbacks(context, is_prediction, plan);
+  permit_rollbacks(context, conditions, plan);
   return plan;
 }
 
@@ -151,11 +163,12 @@ bool is_drop_expected(const LeaderContext& context) {
     return !plan.nodes.empty() && check_droppable(context.get_record(), plan);
   };
   const std::vector<NodeId> lost_nodes = list_lost_nodes(context);
-  DropPlan plan = plan_drop(context, list_unavailable_nodes(context), true);
+  DropPlan plan =
+      plan_drop(context, list_unavailable_nodes(context), {.will_nodes_be_lost = true, .is_discard_due = true});
   for (const NodeId node : subtract_nodes(plan.nodes, lost_nodes)) {
     plan.readmitted_process_ids.emplace(node, 0);
   }
-  return can_drop(plan) || (!lost_nodes.empty() && can_drop(plan_drop(context, lost_nodes)));
+  return can_drop(plan) || (!lost_nodes.empty() && can_drop(plan_drop(context, lost_nodes, {.is_discard_due = true})));
 }
 
 RecordWriter::Mutation make_drop_mutation(const LeaderContext& context, const std::vector<NodeId>& nodes) {

@@ -35,8 +35,13 @@ struct DropPlan {
   /// The nodes that the drop detaches, and whose fragments are rebuilt.
   std::vector<NodeId> list_removed_nodes() const;
 };
-/// With `is_prediction`, it is the plan for the time by which `nodes` have been awaited for long enough.
-DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, bool is_prediction = false);
+struct DropConditions {
+  /// The plan is for the time by which all its nodes have been silent for the node timeout.
+  bool will_nodes_be_lost = false;
+  /// An alarm can wait no longer for them.
+  bool is_discard_due = false;
+};
+DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, DropConditions conditions = {});
 
 /// Fails with kConflict and the cause if `plan` could lose a stripe, or a write or a job's progress that it may
 /// not roll back.

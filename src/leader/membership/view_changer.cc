@@ -98,7 +98,8 @@ Future<> ViewChanger::drop_while_frozen() {
 }
 
 DropPlan ViewChanger::make_plan(std::vector<NodeId> nodes) const {
-  DropPlan plan = plan_drop(context_, std::move(nodes));
+  const DropConditions conditions{.is_discard_due = cuts_.is_discard_due(nodes)};
+  DropPlan plan = plan_drop(context_, std::move(nodes), conditions);
   plan.precedes_thaw = waiting_thaw_count_ > 0;
   if (requested_ && !requested_->error &&
       !is_request_recorded(context_.get_record(), requested_->request.ticket.id())) {

@@ -122,10 +122,12 @@ void PowerSupervisor::handle_outage(double remaining_seconds) {
 Future<> PowerSupervisor::freeze(Duration timeout) {
   const TimePoint deadline = context_.clock.now() + timeout;
   freeze_deadline_ = deadline;
-  // The mark is queued ahead of the cut's own changes to the record.
-  if (!operations_.is_freezing() && !context_.get_record().is_power_freeze) {
-    spdlog::warn("a UPS is on battery: freezing within {:.1f} s", to_seconds(timeout));
-    count_probe<"power.freeze">();
+  // The mark is queued ahead of the cut's own changes to the record, and behind any removal that is in flight.
+  if (!operations_.is_freezing()) {
+    if (!context_.get_record().is_power_freeze || is_ending_freeze_) {
+      spdlog::warn("a UPS is on battery: freezing within {:.1f} s", to_seconds(timeout));
+      count_probe<"power.freeze">();
+    }
     run_in_background("recording the cause of the freeze", set_power_freeze(context_.writer, true));
   }
   const wire::CutRequestT request{

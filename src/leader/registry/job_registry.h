@@ -39,11 +39,24 @@ class JobRegistry : public AsyncScope {
     co_return pending->reply;
   }
 
+  /// Whether `request` makes a silent or restarted node an active host, whose loss would then cause a rollback.
+  static bool activates_failed_host(const ClusterRecord& record, const Monitor& monitor,
+                                    const wire::RecordJobLocationRequestT& request) {
+    std::vector<NodeId> hosts = subtract_nodes(request.hosts, request.idle_hosts);
+    if (const wire::JobLocationT* location = find_job_location(record, request.name)) {
+      hosts = subtract_nodes(std::move(hosts), subtract_nodes(location->hosts, location->idle_hosts));
+    }
+    return std::ranges::any_of(hosts, [&](NodeId node) {
+      return find_member(record, node) != nullptr && (monitor.has_restarted(node) || !monitor.is_reachable(node));
+    });
+  }
+
   /// All waiting requests share one commit, so that a cut's commit waits for at most one of them.
   Future<> commit_batch(Batch batch) {
-    RecordWriter::Mutation apply = [batch](ClusterRecord& record) -> Result<> {
+    RecordWriter::Mutation apply = [batch, &monitor = context_.monitor](ClusterRecord& record) -> Result<> {
       for (const auto& pending : batch) {
-        pending->reply.is_refused = !apply_location_request(record, pending->request);
+        pending->reply.is_refused = activates_failed_host(record, monitor, pending->request) ||
+                                    !apply_location_request(record, pending->request);
       }
       return Ok{};
     };

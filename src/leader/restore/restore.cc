@@ -377,6 +377,9 @@ Future<> Restore::wait_for_ups_servers() {
     const wire::PowerSummaryT summary = summarize_power(context_);
     const auto unread = std::ranges::find(summary.ups, std::string(), &wire::UpsReportT::status);
     if (unread == summary.ups.end() || find_outage(summary, false) != nullptr) {
+      // As after any outage, the jobs wait until a battery that Floe can only estimate could carry another freeze.
+      may_outage_continue_ = std::ranges::any_of(
+          summary.ups, [](const auto& ups) { return ups->drained_fraction > 0 && !ups->is_recovered; });
       co_return Ok{};
     }
     progress_ = fmt::format("waiting for {} to tell whether the outage has ended", (*unread)->url);
