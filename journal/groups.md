@@ -13,7 +13,7 @@ automatic rollback (K55), and the restart of one crashed job rolled back all oth
 4. **The last cuts of all groups fit together.** No two hold the same address, region name or unfinished job name. A deleted region that the
    group's last cut holds leaves a `DeletedRegion`, and a job's name stays with its group until a cut holds the job as finished.
 5. **Nothing from before a rollback takes effect after it.** Each group has a `rollback_version`, which has the role that the generation has
-   for the cluster. Requests for regions, job locations, task assignments and write marks carry it.
+   for the cluster. Requests for regions, job locations, task assignments and write marks carry it, and a published manifest is void for a group whose rollback overlaps it.
 6. **With no named group, no new state is reachable.** The default group keeps the record's earlier fields, so earlier seals and cuts open as that group.
 
 ## Design

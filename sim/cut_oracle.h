@@ -9,6 +9,9 @@
 
 namespace floe::sim {
 
+/// The last cut of a cluster with no named group.
+inline CutId get_last_cut(const ClusterRecord& record) { return get_group(record, kDefaultGroup).get_last_cut(); }
+
 /// Holds each cluster record that etcd commits against what the operator did and was told. It aborts if:
 ///  - a cut lacks a store that preceded its request, or is both committed and reported as failed;
 ///  - a store takes effect between a freeze's cut and its thaw, or a reported freeze ends with no thaw;

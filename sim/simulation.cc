@@ -90,7 +90,7 @@ void Simulation::set_up() {
     groups_->create_regions_and_jobs();
   }
   save_cut(wire::CutKind::kCheckpoint);  // Every restore then finds the region and the job.
-  first_cut_ = get_last_cut(cluster_.get_record());
+  first_cut_ = get_newest_base_cut(cluster_.get_record());
   start_clients();
   if (scenario_.has_backups) {
     backups_.emplace(cluster_, operator_, region_, first_cut_);

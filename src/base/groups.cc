@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include <cstdlib>
+
 namespace floe {
 namespace {
 
@@ -36,6 +38,15 @@ Result<std::string> parse_group(std::string_view text) {
     return make_group_name_error(text);
   }
   return std::string(text);
+}
+
+Result<std::string> read_group_variable() {
+  const char* name = std::getenv(kGroupVariable);
+  Result<std::string> group = name == nullptr || *name == 0 ? kDefaultGroup : parse_group(name);
+  if (!group) {
+    return make_error(ErrorCode::kInvalidArgument, "${}: {}", kGroupVariable, group.error().message);
+  }
+  return group;
 }
 
 std::string format_group(std::string_view group) { return std::string(group.empty() ? kDefaultGroupName : group); }

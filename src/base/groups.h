@@ -32,6 +32,8 @@ inline bool is_narrower_scope(const GroupScope& scope, const GroupScope& other) 
 Result<> validate_group(std::string_view group);
 /// Converts the name that a user has given.
 Result<std::string> parse_group(std::string_view text);
+/// Returns the group that `kGroupVariable` names in the environment, or else the default group.
+Result<std::string> read_group_variable();
 /// Returns the name that users see.
 std::string format_group(std::string_view group);
 std::vector<std::string> format_groups(const std::vector<std::string>& groups);

@@ -121,9 +121,17 @@ class CommandLine : public CommandParser {
     add_node_list(up, "--without", up_.absent_nodes, "Power on without these nodes, which never come back")
         ->excludes(nodes, named);
     add_cut_id(up, "--cut", up_.cut, "Power on with this cut instead of the last one")->excludes(nodes, named);
+    add_group_list(up, up_.groups, "Apply --cut or --empty only to this group; may be repeated")
+        ->excludes(nodes, named);
+    up->add_flag("--empty", up_.is_empty, "Discard every region and job of --group")
+        ->needs("--group")
+        ->excludes("--cut");
     add_parsed(up, "--timeout", "TIME", up_.timeout, parse_duration,
                "Fail if the nodes do not serve by then (default: 10m)");
-    up->callback([=] {
+    up->callback([this, disk_options, nodes, named] {
+      if (!up_.groups.empty() && up_.cut == kNoCut && !up_.is_empty) {
+        throw CLI::RequiresError("--group", "--cut or --empty");
+      }
       for (const CLI::Option* option : disk_options) {
         if (*option && !*nodes && !*named) {
           throw CLI::RequiresError(option->get_name(), "--nodes or --node");
@@ -280,6 +288,9 @@ class CommandLine : public CommandParser {
     restore->add_flag("--powered-off", restore_.are_absent_nodes_off,
                       "The nodes of --without are off, not merely unreachable");
     add_group_list(restore, restore_.groups, "Roll back only this group; may be repeated")->excludes("--without");
+    restore->add_flag("--empty", restore_.is_empty, "Discard every region and job of --group")
+        ->needs("--group")
+        ->excludes("--cut");
     restore->add_flag("--paused", restore_.is_paused, "Leave the jobs paused");
     restore->add_flag("-y,--yes", is_restore_confirmed_, "Do not ask on a terminal");
     restore->add_option("--from", backup_directory_, "Load this backup into a cluster that has no region or job")
@@ -288,24 +299,30 @@ class CommandLine : public CommandParser {
 
     CLI::App* backup = add_cluster_command(
         "backup", "Copy a cut into a directory that every node can reach",
-        [this](const auto& cluster) { return back_up_cut(cluster, *backup_directory_, cut_, backup_groups_); });
+        [this](const auto& cluster) { return back_up_cut(cluster, *backup_directory_, cut_, cut_groups_); });
     backup->add_option("directory", backup_directory_, "A new or empty directory")->required();
     add_cut_id(backup, "--cut", cut_, "The cut (default: the last one of each group)");
-    add_group_list(backup, backup_groups_, "Copy only this group; may be repeated");
+    add_group_list(backup, cut_groups_, "Copy only this group; may be repeated");
 
     add_cluster_command("cuts", "List the retained cuts", list_cuts);
     for (const bool is_pinned : {true, false}) {
       CLI::App* command = add_cluster_command(
           is_pinned ? "pin" : "unpin", is_pinned ? "Retain a cut" : "Let a pinned cut be deleted",
-          [this, is_pinned](const auto& cluster) { return set_cut_pinned(cluster, cut_, is_pinned); });
+          [this, is_pinned](const auto& cluster) { return set_cut_pinned(cluster, cut_, cut_groups_, is_pinned); });
       add_cut_id(command, "cut", cut_, "The cut")->required();
+      if (is_pinned) {
+        add_group_list(command, cut_groups_,
+                       "Require only this group of a cut that has expired for others; may be repeated");
+      }
     }
-    CLI::App* verify = add_cluster_command("verify", "Check the checksums, redundancy and ownership of a cut",
-                                           [this](const auto& cluster) { return verify_cut(cluster, cut_); });
+    CLI::App* verify =
+        add_cluster_command("verify", "Check the checksums, redundancy and ownership of a cut",
+                            [this](const auto& cluster) { return verify_cut(cluster, cut_, cut_groups_); });
     add_cut_id(verify, "--cut", cut_, "The cut (default: the last one saved or restored)");
+    add_group_list(verify, cut_groups_, "Check only this group; may be repeated");
     verify->add_option("--from", backup_directory_, "Check every file of this backup instead, with no cluster")
         ->type_name("DIRECTORY")
-        ->excludes("--cut")
+        ->excludes("--cut", "--group")
         ->each([this, verify](const std::string& directory) {
           replace_handler(verify, [directory] { return verify_backup(directory); });
         });
@@ -374,7 +391,7 @@ class CommandLine : public CommandParser {
   std::string file_;
   CutId cut_ = kNoCut;
   std::optional<std::string> backup_directory_;
-  GroupScope backup_groups_;
+  GroupScope cut_groups_;
   UpOptions up_;
   NodeCommandOptions node_;
   TopOptions top_;

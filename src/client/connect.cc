@@ -42,11 +42,8 @@ Number get_task_variable(const char* name) {
 }
 
 Result<std::unique_ptr<floe_client>> attach_client(const std::string& socket_path) {
-  const char* group_name = std::getenv(kGroupVariable);
-  const Result<std::string> group = group_name == nullptr || *group_name == 0 ? kDefaultGroup : parse_group(group_name);
-  if (!group) {
-    return make_error(ErrorCode::kInvalidArgument, "${}: {}", kGroupVariable, group.error().message);
-  }
+  const Result<std::string> group = read_group_variable();
+  FLOE_RETURN_IF_ERROR(group);
   auto connection = NodeConnection::open_and_ping(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   auto client = std::make_unique<floe_client>();

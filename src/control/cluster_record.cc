@@ -106,14 +106,6 @@ bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& membe
          depends_on_node(*record.placement, member.id);
 }
 
-CutId get_last_cut(const ClusterRecord& record) {
-  CutId cut = get_group(record, kDefaultGroup).get_last_cut();
-  for (const auto& group : record.groups) {
-    cut = std::max(cut, GroupState(group->name, *group).get_last_cut());
-  }
-  return cut;
-}
-
 CutId get_newest_cut(const ClusterRecord& record) { return record.cuts.empty() ? kNoCut : record.cuts.back()->id; }
 
 Duration get_max_lease_time(const ClusterRecord& record) {

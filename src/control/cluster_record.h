@@ -60,8 +60,6 @@ bool is_holder_or_controller(const ClusterRecord& record, NodeId node);
 /// Whether `member` has been dropped, and the fragments on its disk have not all been rebuilt on other disks.
 bool is_awaiting_rebuild(const ClusterRecord& record, const wire::MemberT& member);
 
-/// The newest of the cuts that the groups have last saved or restored, and that a power-on restores.
-CutId get_last_cut(const ClusterRecord& record);
 /// The completed cut with the highest id, which a restore of an older cut may have abandoned.
 CutId get_newest_cut(const ClusterRecord& record);
 

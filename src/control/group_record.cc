@@ -8,6 +8,8 @@
 #include "base/hash.h"
 #include "coherence/region_map.h"
 #include "control/cluster_record.h"
+#include "control/job_locations.h"
+#include "control/job_state_changes.h"
 
 namespace floe {
 namespace {
@@ -50,6 +52,38 @@ Error make_missing_cut_error(const ClusterRecord& record, CutId cut, const Group
   }
   return make_error(ErrorCode::kNotFound, "cut {} is not a retained, completed cut{}; those are {}", cut,
                     scope.empty() ? "" : " of " + describe_groups(scope), fmt::join(retained_ids, ", "));
+}
+
+std::vector<std::string> list_part_groups(const std::vector<const wire::StoredCutT*>& parts) {
+  std::vector<std::string> groups;
+  std::ranges::transform(parts, std::back_inserter(groups), &wire::StoredCutT::group);
+  return groups;
+}
+
+/// `parts` are all the retained parts of one cut.
+Result<> check_no_part_expired(const std::vector<const wire::StoredCutT*>& parts) {
+  const wire::StoredCutT& first_part = *parts.front();
+  const std::vector<std::string> groups = list_part_groups(parts);
+  std::vector<std::string> expired_groups;
+  std::ranges::set_difference(first_part.saved_groups, groups, std::back_inserter(expired_groups));
+  if (!expired_groups.empty()) {
+    return make_error(ErrorCode::kNotFound, "cut {} has expired for {}, so it holds only {}: add `{}`", first_part.id,
+                      describe_groups(expired_groups), describe_groups(groups), format_group_options(groups));
+  }
+  // A periodic checkpoint saves one group.
+  if (first_part.saved_groups.empty() && first_part.is_partial && first_part.cause != wire::CutCause::kPeriodic) {
+    return make_error(ErrorCode::kNotFound, "cut {} holds only {}, and may have expired for others: add `{}`",
+                      first_part.id, describe_groups(groups), format_group_options(groups));
+  }
+  return Ok{};
+}
+
+/// Whether the live space or the last cut has a region or a job of `group`.
+bool has_contents(const ClusterRecord& record, const std::string& group) {
+  const wire::StoredCutT* part = find_cut_part(record, get_group(record, group).get_last_cut(), group);
+  return has_region_or_job(record, group) ||
+         (part != nullptr &&
+          (part->stored_bytes > 0 || !std::ranges::all_of(part->jobs, &wire::JobSummaryT::is_removed)));
 }
 
 }  // namespace
@@ -95,6 +129,12 @@ std::vector<std::string> list_other_groups(const ClusterRecord& record, const st
     return {};
   }
   return select_groups(record, {}, [&](const GroupState& state) { return is_other(state.name); });
+}
+
+bool has_region_or_job(const ClusterRecord& record, const std::string& group) {
+  return group != kDefaultGroup ? !is_group_empty(record, group)
+                                : std::ranges::count(record.regions, group, &wire::RegionT::group) > 0 ||
+                                      std::ranges::count(record.job_locations, group, &wire::JobLocationT::group) > 0;
 }
 
 std::vector<std::string> list_rolling_back_groups(const ClusterRecord& record) {
@@ -161,34 +201,68 @@ std::vector<wire::StoredCutT> list_base_cuts(const ClusterRecord& record) {
   return parts;
 }
 
-Result<std::vector<wire::StoredCutT>> select_cut_parts(const ClusterRecord& record, CutId cut,
-                                                       const GroupScope& scope) {
-  std::vector<wire::StoredCutT> parts;
+std::vector<const wire::StoredCutT*> list_cut_parts(const ClusterRecord& record, CutId cut, const GroupScope& scope) {
+  std::vector<const wire::StoredCutT*> parts;
   for (const auto& part : record.cuts) {
     if (includes_group(scope, part->group) &&
         part->id == (cut == kNoCut ? get_group(record, part->group).get_last_cut() : cut)) {
-      parts.push_back(*part);
+      parts.push_back(part.get());
+    }
+  }
+  return parts;
+}
+
+Result<std::vector<wire::StoredCutT>> select_cut_parts(const ClusterRecord& record, CutId cut,
+                                                       const GroupScope& scope) {
+  const std::vector<const wire::StoredCutT*> parts = list_cut_parts(record, cut, scope);
+  for (const std::string& group : scope) {
+    if (std::ranges::count(parts, group, &wire::StoredCutT::group) == 0) {
+      return make_missing_cut_error(record, cut, {group});
     }
   }
   if (parts.empty()) {
     return make_missing_cut_error(record, cut, scope);
   }
-  return parts;
+  if (scope.empty() && cut != kNoCut) {
+    FLOE_RETURN_IF_ERROR(check_no_part_expired(parts));
+  }
+  std::vector<wire::StoredCutT> copies;
+  std::ranges::transform(parts, std::back_inserter(copies), [](const wire::StoredCutT* part) { return *part; });
+  return copies;
 }
 
 Result<std::vector<wire::StoredCutT>> select_parts_to_restore(const ClusterRecord& record, CutId cut,
                                                               const GroupScope& scope) {
-  for (const std::string& group : scope) {
-    FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut, {group}));
+  if (const auto parts = list_cut_parts(record, cut); scope.empty() && cut != kNoCut && !parts.empty()) {
+    const std::vector<std::string> groups = list_part_groups(parts);
+    const std::vector<std::string> missing_groups = select_groups(record, {}, [&](const GroupState& state) {
+      return std::ranges::count(groups, state.name) == 0 && has_contents(record, state.name);
+    });
+    if (parts.front()->is_partial || !missing_groups.empty()) {
+      return make_error(ErrorCode::kNotFound, "cut {} holds only {}{}: run `floe restore --cut {} {}`", cut,
+                        describe_groups(groups),
+                        missing_groups.empty() ? "" : ", and not " + describe_groups(missing_groups), cut,
+                        format_group_options(groups));
+    }
   }
-  Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, cut, scope);
-  if (parts && scope.empty() && cut != kNoCut && parts->front().is_partial) {
-    std::vector<std::string> groups;
-    std::ranges::transform(*parts, std::back_inserter(groups), &wire::StoredCutT::group);
-    return make_error(ErrorCode::kNotFound, "cut {} holds only {}: run `floe restore --cut {} {}`", cut,
-                      describe_groups(groups), cut, format_group_options(groups));
+  return select_cut_parts(record, cut, scope);
+}
+
+Result<> check_part_retained(const ClusterRecord& record, CutId cut, const std::string& group) {
+  if (find_cut_part(record, cut, group) == nullptr) {
+    return make_missing_cut_error(record, cut, record.groups.empty() ? GroupScope() : GroupScope{group});
   }
-  return parts;
+  return Ok{};
+}
+
+std::string describe_last_cuts(const ClusterRecord& record) {
+  const std::vector<const wire::StoredCutT*> parts = list_cut_parts(record, kNoCut);
+  if (parts.empty()) {
+    return "the creation of the cluster";
+  }
+  return parts.size() == list_groups(record).size() && parts.front()->id == parts.back()->id
+             ? fmt::format("cut {}", parts.front()->id)
+             : "the last cut of each group";
 }
 
 CutId get_newest_base_cut(const ClusterRecord& record) {
@@ -197,15 +271,6 @@ CutId get_newest_base_cut(const ClusterRecord& record) {
     cut = std::max(cut, group->base_cut);
   }
   return cut;
-}
-
-// If the groups have different base cuts, each has its last one.
-CutId get_common_base_cut(const ClusterRecord& record) {
-  const wire::StoredCutT* cut = find_base_cut(record, kDefaultGroup);
-  const auto has_same_cut = [&](const auto& group) {
-    return group->base_cut == (find_cut_part(record, cut->id, group->name) != nullptr ? cut->id : kNoCut);
-  };
-  return cut != nullptr && !cut->is_partial && std::ranges::all_of(record.groups, has_same_cut) ? cut->id : kNoCut;
 }
 
 bool is_after_base_cut(const ClusterRecord& record, const std::string& group, Epoch epoch) {
@@ -325,6 +390,35 @@ bool has_unsaved_state(const ClusterRecord& record, const std::string& group) {
          std::ranges::any_of(record.job_locations, [&](const auto& location) {
            return location->group == group && (!location->hosts.empty() || is_new(location->change_epoch));
          });
+}
+
+bool may_differ_from_base_cut(const ClusterRecord& record, const std::string& group) {
+  const wire::StoredCutT* cut = find_base_cut(record, group);
+  // Only a new cut ends the report of unsynced files of an earlier generation, or expires the cuts of an emptied group.
+  const bool is_cut_outdated = cut != nullptr ? !cut->unsynced_files.empty()
+                                              : std::ranges::count(record.cuts, group, &wire::StoredCutT::group) > 0;
+  return record.groups.empty() || is_cut_outdated || has_unsaved_state(record, group) ||
+         std::ranges::any_of(record.job_locations, [&](const auto& location) {
+           return location->group == group && is_job_unfinished(record, group, location->job_id);
+         });
+}
+
+uint64_t sum_reserved_bytes(const ClusterRecord& record, const std::string& excluded_group) {
+  std::map<std::string, uint64_t> unsaved_pages_by_group;
+  uint64_t page_count = 0;
+  for (const auto& region : record.regions) {
+    if (region->group != excluded_group) {
+      (region->is_saved ? page_count : unsaved_pages_by_group[region->group]) += count_pages(region->size);
+    }
+  }
+  for (const std::string& group : list_groups(record)) {
+    uint64_t deleted_page_count = 0;
+    for (const wire::DeletedRegion& region : get_group(record, group).deleted_regions) {
+      deleted_page_count += count_pages(region.size());
+    }
+    page_count += group != excluded_group ? std::max(deleted_page_count, unsaved_pages_by_group[group]) : 0;
+  }
+  return page_count * kPageSize;
 }
 
 Result<> check_region_unclaimed(const ClusterRecord& record, const wire::RegionT& region) {

@@ -75,6 +75,7 @@ Result<> check_group_fits(const ClusterRecord& record, std::string_view group);
 std::vector<std::string> list_groups(const ClusterRecord& record, const GroupScope& scope = {});
 /// The groups outside `groups`, or none unless one of them has a region or a job.
 std::vector<std::string> list_other_groups(const ClusterRecord& record, const std::vector<std::string>& groups);
+bool has_region_or_job(const ClusterRecord& record, const std::string& group);
 std::vector<std::string> list_rolling_back_groups(const ClusterRecord& record);
 /// The groups of `scope` whose last rollback began after `version` of the record.
 std::vector<std::string> list_groups_rolled_back_after(const ClusterRecord& record, const GroupScope& scope,
@@ -94,17 +95,23 @@ wire::StoredCutT* find_base_cut(const ClusterRecord& record, const std::string& 
 std::map<std::string, CutId> list_last_cuts(const ClusterRecord& record);
 /// The base cut of each group that has one.
 std::vector<wire::StoredCutT> list_base_cuts(const ClusterRecord& record);
-/// The retained parts of `cut` or, for kNoCut, the last cut of each group. It is empty only with an error, which lists
-/// the retained cuts.
+/// The retained parts of `cut` or, for kNoCut, the last cut of each group, in order of id. They may not be the whole
+/// cut.
+std::vector<const wire::StoredCutT*> list_cut_parts(const ClusterRecord& record, CutId cut,
+                                                    const GroupScope& scope = {});
+/// The same for a command. Fails with kNotFound, and names the group, unless the result has each group of `scope` or,
+/// without a scope, each group that `cut` has saved.
 Result<std::vector<wire::StoredCutT>> select_cut_parts(const ClusterRecord& record, CutId cut,
                                                        const GroupScope& scope = {});
-/// The same for a restore of `scope`. It also fails if `cut` lacks one of those groups.
+/// The same for a restore. Without a scope, it also fails if `cut` lacks a group that has regions or jobs.
 Result<std::vector<wire::StoredCutT>> select_parts_to_restore(const ClusterRecord& record, CutId cut,
                                                               const GroupScope& scope = {});
+/// Fails with kNotFound if the part of `cut` for `group` has expired.
+Result<> check_part_retained(const ClusterRecord& record, CutId cut, const std::string& group);
+/// Returns "cut 5" or, if the groups differ, "the last cut of each group".
+std::string describe_last_cuts(const ClusterRecord& record);
 /// The highest id among the base cuts.
 CutId get_newest_base_cut(const ClusterRecord& record);
-/// Returns the `RestoreRequest.cut` that restores the base cut of every group.
-CutId get_common_base_cut(const ClusterRecord& record);
 
 /// Whether the group's base cut lacks what was written after the stop point of `epoch`. 0 stands for no write.
 bool is_after_base_cut(const ClusterRecord& record, const std::string& group, Epoch epoch);
@@ -131,6 +138,13 @@ const wire::JobWrite* find_irreplaceable_job_write(const ClusterRecord& record, 
 bool has_irreplaceable_write(const ClusterRecord& record);
 /// False only if the group's base cut holds all of its present state.
 bool has_unsaved_state(const ClusterRecord& record, const std::string& group);
+/// False only if there are named groups, and a new cut of `group` would equal its base cut. The record does not show
+/// every change of an unfinished job, such as the size of its append-only files.
+bool may_differ_from_base_cut(const ClusterRecord& record, const std::string& group);
+
+/// The page bytes of the regions that the groups other than `excluded_group` can have at once. Each counts with its
+/// live regions or with those of its base cut, which a restore brings back, whichever are larger.
+uint64_t sum_reserved_bytes(const ClusterRecord& record, const std::string& excluded_group);
 
 /// Fails with kConflict if the live space or the base cut of another group has the name or a page of `region`.
 Result<> check_region_unclaimed(const ClusterRecord& record, const wire::RegionT& region);

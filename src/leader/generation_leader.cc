@@ -170,7 +170,8 @@ void GenerationLeader::serve_requests() {
   });
   messenger_.serve<wire::PinCutRequestT>([this](NodeId /*sender*/, auto request) { return pin_cut(request); });
   messenger_.serve<wire::VerifyRequestT>([this](NodeId /*sender*/, auto request) -> Future<wire::VerifyReplyT> {
-    return verify_cut_for_power_on(*this, context_, store_, request.cut, VerifyDepth::kBackgroundChecksums);
+    return verify_cut_for_power_on(*this, context_, store_, request.cut, request.groups,
+                                   VerifyDepth::kBackgroundChecksums);
   });
   messenger_.serve<wire::LeaseExportRequestT>([this](NodeId sender, auto request) {
     return LeaseGranter::answer_as_leader<wire::LeaseExportReplyT>(
@@ -195,7 +196,7 @@ Future<std::shared_ptr<const LoadedCut>> GenerationLeader::load_backup(SharedFil
   if (backup_load_) {
     co_return make_error(ErrorCode::kUnavailable, "another backup is being restored");
   }
-  backup_load_.emplace(context_, store_, files, stops_, reclaimer_, regions_, std::move(request));
+  backup_load_.emplace(context_, store_, files, stops_, cuts_, reclaimer_, regions_, std::move(request));
   const Result<std::shared_ptr<const LoadedCut>> cut = co_await backup_load_->run().as_result();
   backup_load_.reset();
   co_return cut;
@@ -205,25 +206,7 @@ Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
   co_await messenger_.get_requests().confirm_ticket(request.ticket);
   AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
   reclaimer_.request_sweep();
-  RecordWriter::Mutation pin = [request](ClusterRecord& record) -> Result<> {
-    const Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, request.cut);
-    FLOE_RETURN_IF_ERROR(parts);
-    for (const wire::StoredCutT& part : *parts) {
-      if (!request.is_pinned && part.is_pinned && part.pin_version > request.ticket.record_version()) {
-        return make_overtaken_error(fmt::format("cut {} was pinned", part.id));
-      }
-      if (request.is_pinned && !part.is_pinned) {
-        FLOE_RETURN_IF_ERROR(check_pin_fits(record, part));
-      }
-      wire::StoredCutT& stored = *find_cut_part(record, part.id, part.group);
-      stored.is_pinned = request.is_pinned;
-      stored.pin_version = record.version + 1;
-    }
-    if (!request.is_pinned) {
-      expire_cuts(record);
-    }
-    return Ok{};
-  };
+  RecordWriter::Mutation pin = [request](ClusterRecord& record) { return set_cut_pinned(record, request); };
   co_await context_.writer.update_for_client(std::move(client_lock), apply_once(request.ticket, std::move(pin)));
   co_return co_await context_.broadcaster.publish();
 }

@@ -104,6 +104,8 @@ class Leader : public AsyncScope {
   /// By name, so that a status also lists the jobs of a home that is slow to answer.
   std::map<std::string, wire::JobSummaryT> known_jobs_;
   Generation known_jobs_generation_ = 0;
+  /// The version of the record at which the last poll for `known_jobs_` began.
+  uint64_t known_jobs_version_ = 0;
   std::optional<GenerationLeader> generation_;
 };
 

@@ -19,10 +19,26 @@ Error make_takeover_error(const ClusterRecord& record, const wire::RequestTicket
 }  // namespace
 
 Future<wire::RestoreReplyT> Leader::restore_groups(wire::RestoreRequestT request) {
+  const ClusterRecord& record = context_.get_record();
+  const uint64_t request_id = request.ticket.id();
+  const bool is_repeated = request_id != 0 && (record.restore_request_id == request_id ||
+                                               (restore_ && restore_->get_request().ticket.id() == request_id));
+  // A failed restore has discarded the live space, so the other groups lose nothing by starting from their last cuts.
+  if (is_repeated || (restore_error_ && record.mode == wire::Mode::kRestoring)) {
+    if (request.is_dry_run) {
+      FLOE_RETURN_IF_ERROR(check_group_selection(record, request));
+      return wire::RestoreReplyT{.cut = request.cut};
+    }
+    std::ranges::copy_if(subtract_nodes(record.restore_absent_nodes, request.absent_nodes),
+                         std::back_inserter(request.absent_nodes),
+                         [this](NodeId node) { return !monitor_.is_answering(node); });
+    return supervise_future(*this, restore_unless_halting(std::move(request)),
+                            [this, request_id] { return check_restore_progress(request_id); });
+  }
   if (generation_) {
     return generation_->restore_groups(std::move(request));
   }
-  const bool is_starting = replica_.find_own_member() != nullptr && !restore_error_;
+  const bool is_starting = (restore_ || replica_.find_own_member() != nullptr) && !restore_error_;
   return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kConflict,
                     "the cluster runs no generation, so only `floe restore` without --group can restore it");
 }
@@ -76,8 +92,11 @@ Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
               (monitor_.is_answering(member.id) && !contains_node(request.absent_nodes, member.id)));
     });
     if (has_new_holder || !monitor_.select_restarted(nodes).empty()) {
-      request.cut = get_common_base_cut(context_.get_record());
-      co_await restore(std::move(request), 0s);
+      const wire::RestoreRequestT retry{.absent_nodes = request.absent_nodes,
+                                        .is_paused = request.is_paused,
+                                        .ticket = request.ticket,
+                                        .keeps_base_cuts = true};
+      co_await restore(retry, 0s);
       break;
     }
     co_await monitor_.wait_for_reports();
@@ -88,6 +107,9 @@ Future<> Leader::retry_restore_after_restart(wire::RestoreRequestT request) {
 Future<wire::RestoreReplyT> Leader::handle_restore(wire::RestoreRequestT request) {
   const ClusterRecord& record = context_.get_record();
   FLOE_RETURN_IF_ERROR(check_restore_arguments(record, request, context_.options));
+  if (!request.groups.empty() && record.mode != wire::Mode::kRestoring) {
+    return make_error(ErrorCode::kUnavailable, "a generation has started meanwhile");
+  }
   std::erase_if(request.absent_nodes, [&](NodeId node) { return find_member(record, node) == nullptr; });
   // Otherwise no live space could continue after a refusal, and this node has no store to check the cut with.
   const bool has_live_space = record.mode != wire::Mode::kRestoring && replica_.find_own_member() != nullptr;
@@ -144,12 +166,12 @@ Future<wire::RestoreReplyT> Leader::restore(wire::RestoreRequestT request, Durat
       }
       // If it is not, the restore that this one has superseded must still end.
       const bool is_restoring = context_.get_record().mode == wire::Mode::kRestoring;
-      if (const CutId cut = is_restoring ? get_common_base_cut(context_.get_record()) : kNoCut;
-          reply.has_error(ErrorCode::kNotFound) && request.cut != cut) {
+      if (reply.has_error(ErrorCode::kNotFound) && (request.cut != kNoCut || !request.groups.empty())) {
         count_probe<"control.superseded_restore_resumed">();
-        request.cut = cut;
-        request.is_paused = was_paused;
-        request.ticket = is_restoring ? get_recorded_restore(context_.get_record()).ticket : wire::RequestTicket();
+        request = {.absent_nodes = request.absent_nodes,
+                   .is_paused = was_paused,
+                   .ticket = is_restoring ? get_recorded_restore(context_.get_record()).ticket : wire::RequestTicket(),
+                   .keeps_base_cuts = is_restoring};
         restore(std::move(request), known_silence).detach();
         co_return reply;
       }
@@ -223,11 +245,11 @@ Future<wire::RestoreReplyT> Leader::wait_for_restore(wire::RequestTicket ticket)
 }
 
 void Leader::roll_back() {
-  const CutId cut = get_newest_base_cut(context_.get_record());
+  const ClusterRecord& record = context_.get_record();
   rollback_notice_ = fmt::format("rolled back automatically to {} after the failure of {}",
-                                 cut == kNoCut ? "an empty space" : fmt::format("cut {}", cut),
+                                 list_base_cuts(record).empty() ? "an empty space" : describe_last_cuts(record),
                                  describe_nodes(list_lost_nodes(context_)));
-  restore({.cut = get_common_base_cut(context_.get_record())}, 0s).detach();
+  restore({.keeps_base_cuts = true}, 0s).detach();
 }
 
 }  // namespace floe

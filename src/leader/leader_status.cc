@@ -34,9 +34,8 @@ std::string describe_memoryless_leader(const LeaderContext& context, const Repli
         format_node_list(possible_writers));
   }
   return fmt::format(
-      "the leader, node {}, lost its memory in a restart, so run `floe restore`, which discards every write since cut "
-      "{}",
-      context.options.id, get_last_cut(context.get_record()));
+      "the leader, node {}, lost its memory in a restart, so run `floe restore`, which discards every write since {}",
+      context.options.id, describe_last_cuts(context.get_record()));
 }
 
 }  // namespace
@@ -51,6 +50,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
     co_await leases_.confirm_leadership();
   }
   Monitor::Jobs jobs;
+  const uint64_t polled_version = context_.get_record().version;
+  const std::vector<std::string> rolling_back_groups = list_rolling_back_groups(context_.get_record());
   if (generation_) {
     const Generation polled_generation = context_.get_record().generation;
     const auto is_settled = [this, version = context_.get_record().version] {
@@ -70,6 +71,16 @@ Future<wire::StatusReplyT> Leader::get_status() {
   if (std::exchange(known_jobs_generation_, status.generation) != status.generation) {
     known_jobs_.clear();
   }
+  // A report is void if a rollback of its group has been open at any time since the poll began.
+  const auto is_rolled_back = [this](const wire::JobSummaryT& job, uint64_t version) {
+    const GroupState state = get_group(context_.get_record(), job.group);
+    return state.is_rolling_back || state.rollback_version > version;
+  };
+  std::erase_if(known_jobs_, [&](const auto& entry) { return is_rolled_back(entry.second, known_jobs_version_); });
+  std::erase_if(jobs, [&](const auto& job) {
+    return is_rolled_back(*job, polled_version) || std::ranges::count(rolling_back_groups, job->group) > 0;
+  });
+  known_jobs_version_ = polled_version;
   for (const auto& job : jobs) {
     known_jobs_[job->name] = *job;
   }
@@ -85,7 +96,8 @@ Future<wire::StatusReplyT> Leader::get_status() {
   }
 
   status.restored_cut = context_.get_record().restored_cut;
-  status.reason = rollback_notice_;
+  const std::string& group_notice = context_.get_record().group_rollback_notice;
+  status.reason = group_notice.empty() ? rollback_notice_ : group_notice;
   const std::string degradation = generation_ ? generation_->describe_degradation()
                                               : describe_memoryless_leader(context_, replica_, list_possible_writers());
   // A leader without memory restores a freeze only when it is thawed, if another node still has memory.

@@ -1,12 +1,14 @@
 #include "leader/status.h"
 
 #include <map>
+#include <ranges>
 
+#include "base/hash.h"
 #include "base/pages.h"
 #include "control/disk_state.h"
+#include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
-#include "jobs/record/append_file_record.h"
 #include "leader/capacity/flush_calibration.h"
 #include "leader/capacity/throttle.h"
 #include "leader/cuts/retention.h"
@@ -38,36 +40,27 @@ int get_cut_redundancy(const ClusterRecord& record, uint32_t volatile_disk_count
   return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(volatile_disk_count));
 }
 
-/// Returns the newest of the groups' last cuts, with the jobs and the files of all of them.
-std::optional<wire::StoredCutT> merge_last_cuts(const ClusterRecord& record) {
-  Result<std::vector<wire::StoredCutT>> parts = select_cut_parts(record, kNoCut);
-  if (!parts) {
-    return std::nullopt;
-  }
-  wire::StoredCutT merged = std::move(parts->back());
-  parts->pop_back();
-  for (wire::StoredCutT& part : *parts) {
-    std::ranges::move(part.jobs, std::back_inserter(merged.jobs));
-    add_named_files(merged.failed_files, part.failed_files);
-    add_named_files(merged.unsynced_files, part.failed_files);
-  }
-  return merged;
-}
+/// The last cut of each group, in order of id.
+using LastCuts = std::vector<const wire::StoredCutT*>;
 
-wire::CutHealthT describe_cut_health(const ClusterRecord& record, const wire::StoredCutT& cut) {
+wire::CutHealthT describe_cut_health(const ClusterRecord& record, const LastCuts& cuts) {
+  const uint32_t nonlocal_disk_count =
+      std::ranges::max(cuts, {}, &wire::StoredCutT::nonlocal_disk_count)->nonlocal_disk_count;
   wire::CutHealthT health;
   health.redundancy = health.redundancy_with_silent_nodes =
-      get_cut_redundancy(record, cut.nonlocal_disk_count, list_unreliable_disks(record));
+      get_cut_redundancy(record, nonlocal_disk_count, list_unreliable_disks(record));
   health.target_redundancy =
       std::min<int>(store::kMaxParityCount, static_cast<int>(list_infrastructure_nodes(record).size()) - 1);
   if (std::ranges::any_of(list_pending_migrations(*record.placement), &PendingMigration::is_rebuild)) {
     health.rebuilt_fraction = 0;
   }
-  for (const auto& job : cut.jobs) {
-    if (job->state == wire::JobState::kInterrupted) {
-      health.interrupted_jobs.push_back(job->name);
-    } else if (job->is_save_behind) {
-      health.earlier_save_jobs.push_back(job->name);
+  for (const wire::StoredCutT* cut : cuts) {
+    for (const auto& job : cut->jobs) {
+      if (job->state == wire::JobState::kInterrupted) {
+        health.interrupted_jobs.push_back(job->name);
+      } else if (job->is_save_behind) {
+        health.earlier_save_jobs.push_back(job->name);
+      }
     }
   }
   return health;
@@ -80,17 +73,21 @@ std::vector<NodeId> list_faulty_or_silent_disks(const LeaderContext& context) {
   return nodes;
 }
 
-void add_disk_reports(const LeaderContext& context, const wire::StoredCutT& cut, wire::CutHealthT& health) {
+void add_disk_reports(const LeaderContext& context, const LastCuts& cuts, wire::CutHealthT& health) {
   MigrationProgress progress;
   for (const NodeId node : list_attached_nodes(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
     progress.stripe_count += report.migration_stripe_count;
     progress.done_count += report.migrated_stripe_count;
   }
-  health.redundancy = get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut),
-                                         list_faulty_or_silent_disks(context));
+  uint32_t volatile_disk_count = 0;
+  for (const wire::StoredCutT* cut : cuts) {
+    volatile_disk_count = std::max(volatile_disk_count, count_volatile_disks(context, *cut));
+  }
+  health.redundancy =
+      get_cut_redundancy(context.get_record(), volatile_disk_count, list_faulty_or_silent_disks(context));
   health.redundancy_with_silent_nodes =
-      get_cut_redundancy(context.get_record(), count_volatile_disks(context, cut), list_faulty_disks(context));
+      get_cut_redundancy(context.get_record(), volatile_disk_count, list_faulty_disks(context));
   if (health.rebuilt_fraction >= 0 && progress.stripe_count > 0) {
     health.rebuilt_fraction = static_cast<double>(progress.done_count) / static_cast<double>(progress.stripe_count);
   }
@@ -103,13 +100,30 @@ bool are_files_synced(const LeaderContext& context, const wire::StoredCutT& cut)
          });
 }
 
+/// Returns the group in which `request` asks for the last cut: that of the live region, or else that whose last cut
+/// holds the deleted one.
+std::optional<std::string> find_requested_group(const ClusterRecord& record, const wire::ListCutsRequestT& request) {
+  if (request.region.empty()) {
+    return request.groups.empty() ? std::nullopt : std::optional(request.groups.front());
+  }
+  if (const wire::RegionT* region = find_region(record.regions, request.region)) {
+    return region->group;
+  }
+  for (const std::string& group : list_groups(record)) {
+    const std::vector<wire::DeletedRegion>& regions = get_group(record, group).deleted_regions;
+    if (std::ranges::count(regions, hash_bytes(request.region), &wire::DeletedRegion::name_hash) > 0) {
+      return group;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOptions& options) {
   wire::StatusReplyT status;
   status.state = record.mode == wire::Mode::kFrozen ? wire::ClusterState::kFrozen : wire::ClusterState::kRunning;
   status.generation = record.generation;
-  status.last_cut = get_last_cut(record);
   status.revocation_list = record.revocation_list;
   status.deadline_seconds = to_seconds(options.deadline);
   for (const auto& member : record.members) {
@@ -126,9 +140,12 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
         wire::GroupStatusT{.name = group, .last_cut = get_group(record, group).get_last_cut()}));
   }
   status.unsaved_groups = list_unsaved_groups(record);
-  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(record)) {
-    status.cut_health = std::make_unique<wire::CutHealthT>(describe_cut_health(record, *cut));
-    status.unsynced_files = cut->unsynced_files;
+  if (const LastCuts cuts = list_cut_parts(record, kNoCut); !cuts.empty()) {
+    status.last_cut = cuts.back()->id;
+    status.cut_health = std::make_unique<wire::CutHealthT>(describe_cut_health(record, cuts));
+    for (const wire::StoredCutT* cut : cuts) {
+      add_paths(cut->unsynced_files, status.unsynced_files);
+    }
   }
   for (const auto& region : record.regions) {
     status.regions.push_back(std::make_unique<wire::RegionT>(*region));
@@ -164,10 +181,11 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     status.dirty_bytes += node->dirty_bytes;
     status.write_stall_seconds += report.stall_seconds;
   }
-  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(context.get_record())) {
-    add_disk_reports(context, *cut, *status.cut_health);
-    if (are_files_synced(context, *cut)) {
-      status.unsynced_files = cut->failed_files;
+  if (const LastCuts cuts = list_cut_parts(context.get_record(), kNoCut); !cuts.empty()) {
+    add_disk_reports(context, cuts, *status.cut_health);
+    status.unsynced_files.clear();
+    for (const wire::StoredCutT* cut : cuts) {
+      add_paths(are_files_synced(context, *cut) ? cut->failed_files : cut->unsynced_files, status.unsynced_files);
       add_unflushed_files(*cut, status.unsynced_files);
     }
   }
@@ -191,8 +209,13 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
   for (const auto& job : reported_jobs) {
     job_by_name.try_emplace(job->name, *job);
   }
-  if (const std::optional<wire::StoredCutT> cut = merge_last_cuts(record)) {
+  const LastCuts cuts = list_cut_parts(record, kNoCut);
+  for (const wire::StoredCutT* cut : std::views::reverse(cuts)) {
     for (const auto& job : cut->jobs) {
+      if (const wire::JobLocationT* location = find_job_location(record, job->name);
+          location != nullptr && location->job_id != job->id) {
+        continue;  // Another job has taken its name.
+      }
       const auto [entry, is_added] = job_by_name.try_emplace(job->name, *job);
       if (is_added && job->is_interrupted_by_cut && cut->generation == record.generation) {
         entry->second.state = wire::JobState::kRunning;
@@ -225,10 +248,16 @@ void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
 
 wire::ListCutsReplyT list_cuts(const ClusterRecord& record, const wire::ListCutsRequestT& request, CutId pending_cut) {
   wire::ListCutsReplyT reply;
-  const wire::RegionT* region = find_region(record.regions, request.region);
-  const CutId region_cut = region != nullptr ? get_group(record, region->group).get_last_cut() : kNoCut;
-  reply.last_cut = region_cut != kNoCut ? region_cut : get_last_cut(record);
   reply.pending_cut = pending_cut;
+  if (const std::optional<std::string> group = find_requested_group(record, request)) {
+    reply.last_cut = get_group(record, *group).get_last_cut();
+    return reply;
+  }
+  std::map<std::string, std::set<CutId>> history_by_group;
+  for (const auto& [group, cut] : list_last_cuts(record)) {
+    reply.last_cut = std::max(reply.last_cut, cut);
+    history_by_group[group] = list_cut_history(record, cut, group);
+  }
   for (const auto& part : record.cuts) {
     if (reply.cuts.empty() || reply.cuts.back()->id != part->id) {
       wire::CutSummaryT& cut = *reply.cuts.emplace_back(std::make_unique<wire::CutSummaryT>());
@@ -242,8 +271,11 @@ wire::ListCutsReplyT list_cuts(const ClusterRecord& record, const wire::ListCuts
       cut.is_abandoned = true;
     }
     wire::CutSummaryT& cut = *reply.cuts.back();
-    cut.is_abandoned &=
-        !list_cut_history(record, get_group(record, part->group).get_last_cut(), part->group).contains(cut.id);
+    if (history_by_group[part->group].contains(cut.id)) {
+      cut.is_abandoned = false;
+    } else {
+      cut.abandoned_groups.push_back(part->group);
+    }
     cut.stored_bytes += part->stored_bytes;
     cut.groups.push_back(part->group);
     for (const auto& job : part->jobs) {

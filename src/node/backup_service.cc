@@ -52,7 +52,13 @@ Future<wire::BackupReplyT> BackupService::run_backup(ClientId client, wire::Back
   }
   backups_.erase(client);
   co_await catalog;
-  co_return wire::BackupReplyT{.cut = backup::get_newest_cut(*catalog), .byte_count = backup::sum_file_sizes(*catalog)};
+  wire::BackupReplyT reply{.cut = backup::get_newest_cut(*catalog), .byte_count = backup::sum_file_sizes(*catalog)};
+  std::ranges::transform(catalog->parts, std::back_inserter(reply.groups), &wire::BackupPartT::group);
+  std::ranges::copy_if(
+      list_groups(replica_.get_record()), std::back_inserter(reply.omitted_groups), [&](const std::string& group) {
+        return std::ranges::count(reply.groups, group) == 0 && has_region_or_job(replica_.get_record(), group);
+      });
+  co_return std::move(reply);
 }
 
 // The cut is retained only between operations on the directory that have completed, since one may hang for ever.

@@ -53,7 +53,7 @@ Future<wire::RestoreReplyT> LeaderlessRestoreCheck::validate_restore(wire::Resto
                          : delegate_check(readers, {.cut = request.cut, .absent_nodes = request.absent_nodes});
     co_await std::move(check);
   }
-  co_return wire::RestoreReplyT{.cut = request.cut == kNoCut ? get_last_cut(record) : request.cut};
+  co_return make_dry_run_reply(record, request.cut);
 }
 
 Future<> LeaderlessRestoreCheck::delegate_check(std::vector<NodeId> readers, const wire::CheckCutRequestT& request) {

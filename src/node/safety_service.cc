@@ -38,10 +38,9 @@ SafetyService::SafetyService(wire::Router& router, wire::ClientDispatcher& clien
 
 void SafetyService::handle_record_change() {
   const ClusterRecord& record = replica_.get_record();
+  update_unsaved_groups();
   if (record.mode != mode_ || get_newest_base_cut(record) != base_cut_) {
     change_version_ = record.version;
-    saved_time_ =
-        record.mode == mode_ && get_newest_base_cut(record) == preparing_cut_ ? preparation_time_ : clock_.now();
     mode_ = record.mode;
     base_cut_ = get_newest_base_cut(record);
   }
@@ -50,6 +49,28 @@ void SafetyService::handle_record_change() {
     preparation_time_ = clock_.now();
   }
   changed_.notify_all();
+}
+
+// The record shows a write before it is admitted, so a group without unsaved state is saved up to the present.
+void SafetyService::update_unsaved_groups() {
+  const ClusterRecord& record = replica_.get_record();
+  const std::map<std::string, UnsavedGroup> previous_groups = std::exchange(unsaved_groups_, {});
+  for (const std::string& group : record.mode == wire::Mode::kRunning ? list_groups(record) : GroupScope()) {
+    const GroupState state = get_group(record, group);
+    if (!may_differ_from_base_cut(record, group)) {
+      continue;
+    }
+    TimePoint saved_time = clock_.now();
+    if (const auto previous = previous_groups.find(group);
+        previous != previous_groups.end() && previous->second.rollback_version == state.rollback_version) {
+      if (previous->second.base_cut == state.base_cut) {
+        saved_time = previous->second.saved_time;
+      } else if (state.base_cut == preparing_cut_) {
+        saved_time = preparation_time_;
+      }
+    }
+    unsaved_groups_[group] = {state.base_cut, state.rollback_version, saved_time};
+  }
 }
 
 void SafetyService::handle_heartbeat(const wire::HeartbeatT& heartbeat) {
@@ -104,7 +125,10 @@ Future<> SafetyService::wait_for_membership() {
 
 void SafetyService::add_to_report(wire::PowerReportT& report) const {
   report.is_halting = has_halt_permit_;
-  report.unsaved_seconds = mode_ == wire::Mode::kRunning ? to_seconds(clock_.now() - saved_time_) : 0;
+  report.unsaved_seconds = 0;
+  for (const auto& [name, group] : unsaved_groups_) {
+    report.unsaved_seconds = std::max(report.unsaved_seconds, to_seconds(clock_.now() - group.saved_time));
+  }
 }
 
 Future<> SafetyService::check_cluster_safe() {

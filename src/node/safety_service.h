@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "control/bootstrap.h"
 #include "node/contact_tracker.h"
 
@@ -35,6 +37,14 @@ class SafetyService : public AsyncScope {
   void add_to_report(wire::PowerReportT& report) const;
 
  private:
+  struct UnsavedGroup {
+    CutId base_cut = kNoCut;
+    uint64_t rollback_version = 0;
+    /// Every write before this is in `base_cut`.
+    TimePoint saved_time;
+  };
+
+  void update_unsaved_groups();
   Future<wire::SafetyReplyT> answer_client(wire::SafetyRequestT request);
   wire::SafetyReplyT assess() const;
   /// Fails if a UPS is on battery and another node says that it is not safe.
@@ -69,8 +79,8 @@ class SafetyService : public AsyncScope {
 
   CutId preparing_cut_ = kNoCut;
   TimePoint preparation_time_;
-  /// Every write before this is in the base cut.
-  TimePoint saved_time_;
+  /// The groups that may differ from their base cuts.
+  std::map<std::string, UnsavedGroup> unsaved_groups_;
 };
 
 }  // namespace floe

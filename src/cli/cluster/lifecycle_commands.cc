@@ -396,10 +396,13 @@ Result<wire::StatusReplyT> power_on_cluster(NodeLauncher& launcher, const UpOpti
   FLOE_RETURN_IF_ERROR(check_stored_state_exists(cluster, present_nodes));
   present_nodes = subtract_nodes(std::move(present_nodes), unstartable_nodes);
   FLOE_RETURN_IF_ERROR(kill_nodes(cluster, absent_nodes));
-  launcher.set_power_on_cut(options.cut);
+  launcher.set_power_on_cut(options.groups.empty() ? options.cut : kNoCut);
   FLOE_RETURN_IF_ERROR(launcher.start_nodes(present_nodes, absent_nodes));
-  Result<wire::StatusReplyT> status =
-      wait_until_serving(launcher, {.cut = options.cut, .absent_nodes = absent_nodes, .timeout = options.timeout});
+  Result<wire::StatusReplyT> status = wait_until_serving(launcher, {.cut = options.cut,
+                                                                    .groups = options.groups,
+                                                                    .is_empty = options.is_empty,
+                                                                    .absent_nodes = absent_nodes,
+                                                                    .timeout = options.timeout});
   FLOE_RETURN_IF_ERROR(status);
   // Not earlier: while the other disks are unmounted, the stale seal of an absent node looks like that of a rejoin.
   cluster.set_absent(present_nodes, false);

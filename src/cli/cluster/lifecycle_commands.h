@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/groups.h"
 #include "cli/cluster/node_launcher.h"
 #include "cli/report.h"
 #include "wire/admin.fbs.h"
@@ -15,6 +16,8 @@ struct UpOptions {
   std::vector<NodeId> absent_nodes;
   size_t cores_per_node = 0;  ///< At creation. 0: the nodes share the caller's cores.
   CutId cut = kNoCut;         ///< The cut that a power-on restores. kNoCut: the last cut.
+  GroupScope groups;          ///< Not empty: `cut` or `is_empty` applies only to these.
+  bool is_empty = false;
   /// At creation, the defaults of all nodes. For `named_nodes`, only nonzero disk limits and `is_battery` apply.
   NodeConfiguration configuration;
   Duration timeout = 10min;

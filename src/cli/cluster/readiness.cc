@@ -74,13 +74,23 @@ Result<wire::StatusReplyT> wait_until_serving(const NodeLauncher& launcher, Read
     const bool awaits_thaw = status && !options.is_joining && status->state == wire::ClusterState::kFrozen &&
                              status->power && !status->power->is_power_freeze && needs_operator(*status, nodes);
     // A node that `launcher` did not start may have led the power-on.
-    const bool has_other_cut =
-        options.cut != kNoCut && (has_restore_failed || obstacle.empty()) && status->restored_cut != options.cut;
+    const bool has_ended = has_restore_failed || obstacle.empty();
+    if (has_ended && !options.groups.empty() && (options.cut != kNoCut || options.is_empty)) {
+      const wire::RestoreRequestT request{.cut = std::exchange(options.cut, kNoCut),
+                                          .groups = std::exchange(options.groups, {}),
+                                          .is_empty = options.is_empty};
+      FLOE_RETURN_IF_ERROR(
+          client.call<wire::RestoreReplyT>(request, {.activity = "restoring " + describe_groups(request.groups),
+                                                     .reply_timeout = deadline - get_time(),
+                                                     .poll = check_nodes}));
+      continue;
+    }
+    const bool has_other_cut = options.cut != kNoCut && has_ended && status->restored_cut != options.cut;
     if (awaits_thaw || has_other_cut) {
       // An invited machine has a directory before it is a member.
       std::erase_if(options.absent_nodes,
                     [&](NodeId node) { return std::ranges::count(status->nodes, node, &wire::NodeStatusT::id) == 0; });
-      const wire::RestoreRequestT request{.cut = std::exchange(options.cut, kNoCut),
+      const wire::RestoreRequestT request{.cut = options.groups.empty() ? std::exchange(options.cut, kNoCut) : kNoCut,
                                           .absent_nodes = options.absent_nodes};
       FLOE_RETURN_IF_ERROR(client.call<wire::RestoreReplyT>(
           request, {.activity = fmt::format("restoring cut {}", request.cut == kNoCut ? status->last_cut : request.cut),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/groups.h"
 #include "cli/cluster/node_launcher.h"
 #include "wire/admin.fbs.h"
 
@@ -10,6 +11,10 @@ struct ReadinessOptions {
   bool is_joining = false;
   /// If set, this cut is restored unless the power-on has used it.
   CutId cut = kNoCut;
+  /// If not empty, only these groups are restored to `cut`, or to an empty state, once the power-on has ended or
+  /// failed.
+  GroupScope groups;
+  bool is_empty = false;
   std::vector<NodeId> absent_nodes;
   Duration timeout{};
 };

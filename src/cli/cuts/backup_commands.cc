@@ -136,6 +136,14 @@ std::vector<std::string> verify_data_files(const std::string& directory, const w
   return problems;
 }
 
+/// Returns an empty string for a cluster with no named group.
+std::string describe_coverage(const wire::BackupReplyT& reply) {
+  if (reply.omitted_groups.empty()) {
+    return reply.groups == GroupScope{kDefaultGroup} ? "" : fmt::format("it holds {}\n", describe_groups(reply.groups));
+  }
+  return fmt::format("it holds {}, and not {}\n", describe_groups(reply.groups), describe_groups(reply.omitted_groups));
+}
+
 Report describe_backup(const wire::BackupCatalogT& catalog) {
   Report report{.json = {{"cut", backup::get_newest_cut(catalog)},
                          {"bytes", backup::sum_file_sizes(catalog)},
@@ -184,13 +192,17 @@ Result<Report> back_up_cut(const ClusterDirectory& cluster, const Path& director
   }
   const double seconds = to_seconds(get_time() - start_time);
   if (reply) {
-    return Report{.text = fmt::format("backup completed in {:.2f} s: cut {}, {} in {}\n", seconds, reply->cut,
-                                      format_size(reply->byte_count), make_printable(*path)),
+    Report report{.text = fmt::format("backup completed in {:.2f} s: cut {}, {} in {}\n{}", seconds, reply->cut,
+                                      format_size(reply->byte_count), make_printable(*path), describe_coverage(*reply)),
                   .json = {{"result", "completed"},
                            {"cut", reply->cut},
                            {"seconds", seconds},
                            {"bytes", reply->byte_count},
                            {"reason", ""}}};
+    if (!reply->omitted_groups.empty()) {
+      report.json["omitted_groups"] = format_groups(reply->omitted_groups);
+    }
+    return report;
   }
   const bool is_unknown = is_outcome_unknown(reply.error());
   return Report{.exit_code = is_unknown ? ExitCode::kOutcomeUnknown : ExitCode::kFailure,

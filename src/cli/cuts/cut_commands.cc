@@ -25,6 +25,13 @@ std::string format_time_and_cause(const wire::CutSummaryT& cut) {
   return fmt::format(", {:%Y-%m-%d %H:%M:%S} ({})", local_time, get_name(cut.cause));
 }
 
+std::string describe_abandonment(const wire::CutSummaryT& cut) {
+  if (cut.is_abandoned) {
+    return ", abandoned by a restore";
+  }
+  return cut.abandoned_groups.empty() ? "" : ", abandoned by a restore of " + describe_groups(cut.abandoned_groups);
+}
+
 Json convert_summary_to_json(const wire::CutSummaryT& cut) {
   return {{"id", cut.id},
           {"kind", get_name(cut.kind)},
@@ -114,8 +121,7 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
         "cut {}: {} of generation {}{}, {}{}{}{}\n", cut->id, get_name(cut->kind), cut->generation,
         format_time_and_cause(*cut),
         cut->is_partial || cut->groups != GroupScope{kDefaultGroup} ? describe_groups(cut->groups) + ", " : "",
-        format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "",
-        cut->is_abandoned ? ", abandoned by a restore" : "");
+        format_size(cut->stored_bytes), cut->is_pinned ? ", pinned" : "", describe_abandonment(*cut));
     for (const auto& job : cut->jobs) {
       report.text += fmt::format("  {}\n", describe_job(*job));
     }
@@ -123,9 +129,9 @@ Result<Report> list_cuts(const ClusterDirectory& cluster) {
   return report;
 }
 
-Result<Report> set_cut_pinned(const ClusterDirectory& cluster, CutId cut, bool is_pinned) {
-  const Result<> reply = ClusterClient(cluster).call(wire::PinCutRequestT{.cut = cut, .is_pinned = is_pinned},
-                                                     {.activity = "updating the cut"});
+Result<Report> set_cut_pinned(const ClusterDirectory& cluster, CutId cut, const GroupScope& groups, bool is_pinned) {
+  const Result<> reply = ClusterClient(cluster).call(
+      wire::PinCutRequestT{.cut = cut, .is_pinned = is_pinned, .groups = groups}, {.activity = "updating the cut"});
   if (!reply) {
     return report_call_error(reply.error());
   }
@@ -133,9 +139,10 @@ Result<Report> set_cut_pinned(const ClusterDirectory& cluster, CutId cut, bool i
                 .json = {{"cut", cut}, {"pinned", is_pinned}}};
 }
 
-Result<Report> verify_cut(const ClusterDirectory& cluster, CutId cut) {
+Result<Report> verify_cut(const ClusterDirectory& cluster, CutId cut, const GroupScope& groups) {
   const Result<wire::VerifyReplyT> reply = ClusterClient(cluster).call<wire::VerifyReplyT>(
-      wire::VerifyRequestT{.cut = cut}, {.activity = "verifying", .is_idempotent = true, .reply_timeout = kForever});
+      wire::VerifyRequestT{.cut = cut, .groups = groups},
+      {.activity = "verifying", .is_idempotent = true, .reply_timeout = kForever});
   FLOE_RETURN_IF_ERROR(reply);
   Report report{.exit_code = reply->is_restorable ? ExitCode::kSuccess : ExitCode::kFailure,
                 .json = {{"cut", convert_cut_to_json(reply->cut)},

@@ -71,8 +71,10 @@ Result<CutId> ask_for_confirmation(ClusterClient& client, const wire::RestoreReq
   clear_progress();
   const bool has_one_cut =
       request.cut != kNoCut || (cut != kNoCut && (request.groups.size() == 1 || status->groups.size() <= 1));
-  std::cerr << (has_one_cut ? describe_discarded_work(*status, *cuts, cut, request.groups)
-                            : describe_last_cuts(*status, request.groups))
+  std::cerr << (request.is_empty
+                    ? fmt::format("Every region and job of {} is discarded.\n", describe_groups(request.groups))
+                : has_one_cut ? describe_discarded_work(*status, *cuts, cut, request.groups)
+                              : describe_last_cuts(*status, request.groups))
             << (absent_nodes.empty() ? "" : fmt::format("  node {} is left out\n", format_node_list(absent_nodes)))
             << "Restore? [y/N] ";
   std::string line;

@@ -119,7 +119,7 @@ std::optional<RestartPoint> find_restart_point(const ClusterDirectory& cluster, 
   }
   for (const auto& cut : std::views::reverse(reply->cuts)) {
     for (const auto& saved : cut->jobs) {
-      if (!cut->is_abandoned && saved->id == job.id && !has_ended(*saved)) {
+      if (std::ranges::count(cut->abandoned_groups, job.group) == 0 && saved->id == job.id && !has_ended(*saved)) {
         RestartPoint point{cut->id, saved->step_index,
                            cut->is_partial || cut->groups.size() > 1 || reply->cuts.back()->is_partial ||
                                reply->cuts.back()->groups.size() > 1};

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/groups.h"
 #include "base/units.h"
 #include "cli/quoting.h"
 #include "cli/status/status_command.h"
@@ -124,7 +125,15 @@ std::string format_crash_cost(const wire::StatusReplyT& status) {
   const std::string cost = status.power ? fmt::format("{:.0f} s of work", status.power->unsaved_seconds)
                                         : fmt::format("the work since cut {}", status.last_cut);
   const std::vector<std::string> jobs = list_unresumable_jobs(status);
-  return fmt::format("a crash would lose {}{}", cost,
+  std::vector<std::string> groups_without_cut;
+  for (const auto& group : status.groups) {
+    if (group->last_cut == kNoCut && (std::ranges::count(status.regions, group->name, &wire::RegionT::group) > 0 ||
+                                      std::ranges::count(status.jobs, group->name, &wire::JobSummaryT::group) > 0)) {
+      groups_without_cut.push_back(group->name);
+    }
+  }
+  return fmt::format("a crash would lose {}{}{}", cost,
+                     groups_without_cut.empty() ? "" : " and all of " + describe_groups(groups_without_cut),
                      jobs.empty() ? "" : fmt::format(", and leave job {} interrupted", fmt::join(jobs, ", ")));
 }
 

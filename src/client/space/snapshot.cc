@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "base/groups.h"
 #include "base/pages.h"
 #include "client/cancellation_blocker.h"
 #include "client/client.h"
@@ -26,20 +27,24 @@ struct floe_snapshot {  // NOLINT(readability-identifier-naming): the C API fixe
 namespace floe {
 namespace {
 
-Result<uint64_t> resolve_cut(NodeConnection& connection, const char* name, uint64_t cut_id) {
+/// `request` names the region or the group whose last cut FLOE_LAST_CUT stands for.
+Result<uint64_t> resolve_cut(NodeConnection& connection, const wire::ListCutsRequestT& request, uint64_t cut_id) {
   if (cut_id != FLOE_LAST_CUT) {
     return cut_id;
   }
-  const auto reply = connection.call<wire::ListCutsReplyT>(wire::ListCutsRequestT{.region = name});
+  const auto reply = connection.call<wire::ListCutsReplyT>(request);
   FLOE_RETURN_IF_ERROR(reply);
   if (reply->last_cut == kNoCut) {
-    return Error{ErrorCode::kNotFound, "there is no completed cut"};
+    return make_error(
+        ErrorCode::kNotFound, "there is no completed cut of {}",
+        request.groups.empty() ? fmt::format("region \"{}\"", request.region) : describe_groups(request.groups));
   }
   return reply->last_cut;
 }
 
 Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) {
-  Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), name, cut_id);
+  const wire::ListCutsRequestT last_cut_request{.region = name};
+  Result<uint64_t> cut = resolve_cut(*snapshot.connection.load(), last_cut_request, cut_id);
   while (cut) {
     snapshot.cut_id = *cut;
     const wire::OpenExportRequestT request{
@@ -51,8 +56,8 @@ Result<> open_image(floe_snapshot& snapshot, const char* name, uint64_t cut_id) 
       return Ok{};
     }
     if (reply.has_error(ErrorCode::kNotFound)) {
-      cut = resolve_cut(*snapshot.connection.load(), name,
-                        cut_id);  // The last cut may have expired between the two requests.
+      // The last cut may have expired between the two requests.
+      cut = resolve_cut(*snapshot.connection.load(), last_cut_request, cut_id);
     }
     if (cut && *cut == snapshot.cut_id) {
       return reply.error();
@@ -72,18 +77,25 @@ Result<> set_cut_pinned(const char* socket_path, uint64_t* cut_id, bool is_pinne
   if (*cut_id == FLOE_NOW || (*cut_id == FLOE_LAST_CUT && !is_pinned)) {
     return make_error(ErrorCode::kInvalidArgument, "cut_id {} is not the id of a cut", *cut_id);
   }
+  const Result<std::string> group = read_group_variable();
+  FLOE_RETURN_IF_ERROR(group);
   const auto connection = connect_to_node(socket_path);
   FLOE_RETURN_IF_ERROR(connection);
   return retry_while_unavailable([&]() -> Result<> {
     Result<> result = Ok{};
     // The last cut may expire between the two requests.
     for (uint64_t previous_cut = kNoCut; result || result.has_error(ErrorCode::kNotFound);) {
-      const Result<uint64_t> cut = resolve_cut(**connection, "", *cut_id);
+      const Result<uint64_t> cut = resolve_cut(**connection, {.groups = {*group}}, *cut_id);
       FLOE_RETURN_IF_ERROR(cut);
       if (std::exchange(previous_cut, *cut) == *cut) {
         break;
       }
-      if (result = (*connection)->call(wire::PinCutRequestT{.cut = *cut, .is_pinned = is_pinned}); result) {
+      result = (*connection)->call(wire::PinCutRequestT{.cut = *cut, .is_pinned = is_pinned, .groups = {*group}});
+      // The caller may name a cut of other groups, which must then be whole.
+      if (result.has_error(ErrorCode::kNotFound) && *cut_id != FLOE_LAST_CUT) {
+        result = (*connection)->call(wire::PinCutRequestT{.cut = *cut, .is_pinned = is_pinned});
+      }
+      if (result) {
         *cut_id = *cut;
       }
     }

@@ -43,7 +43,7 @@ Future<> wait_for_repairs(AsyncScope& /*scope*/, const LeaderContext& context, T
 }
 
 Future<> check_readable(AsyncScope& scope, const LeaderContext& context, Store& store, CutId id) {
-  const wire::VerifyReplyT verdict = co_await verify_cut_for_power_on(scope, context, store, id);
+  const wire::VerifyReplyT verdict = co_await verify_cut_for_power_on(scope, context, store, id, GroupScope());
   if (!verdict.is_restorable) {
     co_return Error{ErrorCode::kDataLoss, describe_unreadable_cut(verdict, {})};
   }
@@ -74,11 +74,15 @@ Future<wire::VerifyReplyT> verify_part_for_power_on(AsyncScope& scope, const Lea
 }  // namespace
 
 Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                                   CutId cut, VerifyDepth depth) {
-  const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), cut);
+                                                   CutId cut, GroupScope groups, VerifyDepth depth) {
+  const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), cut, groups);
   wire::VerifyReplyT total{.is_restorable = true, .redundancy = UINT32_MAX};
   for (const wire::StoredCutT& part : parts) {
-    const wire::VerifyReplyT verdict = co_await verify_part_for_power_on(scope, context, store, part, depth);
+    wire::VerifyReplyT verdict = co_await verify_part_for_power_on(scope, context, store, part, depth);
+    if (!verdict.is_restorable && !context.get_record().groups.empty()) {
+      verdict.problems.insert(verdict.problems.begin(),
+                              fmt::format("cut {} of group {} is not restorable", part.id, format_group(part.group)));
+    }
     total.cut = std::max(total.cut, verdict.cut);
     total.is_restorable &= verdict.is_restorable;
     total.redundancy = std::min(total.redundancy, verdict.redundancy);

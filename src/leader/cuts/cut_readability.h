@@ -10,7 +10,8 @@ namespace floe {
 
 /// Like `verify_cut`, but the cut is not restorable if it needs files that were deleted or moved under their nodes.
 Future<wire::VerifyReplyT> verify_cut_for_power_on(AsyncScope& scope, const LeaderContext& context, Store& store,
-                                                   CutId cut, VerifyDepth depth = VerifyDepth::kChecksums);
+                                                   CutId cut, GroupScope groups,
+                                                   VerifyDepth depth = VerifyDepth::kChecksums);
 
 /// Calls `cuts.save_cut`. While more disks are faulty than a cut is sure to survive, it does more:
 /// - Unless the request is an alarm, the nodes first rewrite the resident pages of unreadable stripes, and a freeze

@@ -207,7 +207,7 @@ Future<wire::CutReplyT> CutScheduler::wait_for_short_rebuild(wire::CutReplyT rep
     const Duration timeout = std::min(deadline - context_.clock.now(), kRetryDelay);
     co_await with_timeout(context_.clock, context_.writer.wait_for_change(), timeout).as_result();
   }
-  if (get_last_cut(context_.get_record()) == reply.cut) {
+  if (get_newest_cut(context_.get_record()) == reply.cut) {
     reply.redundancy = describe_last_cut(context_.get_record()).redundancy;
   }
   co_return std::move(reply);

@@ -23,8 +23,7 @@ Future<wire::LeaseCutReplyT> lease_cut(const AsyncScope& scope, const LeaderCont
     if (!contains_node(list_participants(record), node)) {
       return make_error(ErrorCode::kUnavailable, "node {} has left the cluster", node);
     }
-    const auto parts = request.groups.empty() ? select_cut_parts(record, request.cut)
-                                              : select_parts_to_restore(record, request.cut, request.groups);
+    const auto parts = select_cut_parts(record, request.cut, request.groups);
     FLOE_RETURN_IF_ERROR(parts);
     for (const wire::StoredCutT& part : *parts) {
       wire::ExportLeaseT& lease = *record.exports.emplace_back(std::make_unique<wire::ExportLeaseT>());
@@ -91,17 +90,28 @@ Future<> expire_orphaned_leases(AsyncScope& /*scope*/, const LeaderContext& cont
 
 Future<wire::StoredCutT> select_exported_part(const AsyncScope& /*scope*/, const LeaderContext& context, Store& store,
                                               wire::LeaseExportRequestT request) {
-  const std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), request.cut);
-  size_t index = 0;
-  for (; index + 1 < parts.size(); ++index) {
-    const wire::CutRootT root = co_await read_cut_root(store, *parts[index].root);
-    if (find_region(root.regions, request.region) != nullptr) {
+  GroupScope groups;
+  std::ranges::transform(list_cut_parts(context.get_record(), request.cut), std::back_inserter(groups),
+                         &wire::StoredCutT::group);
+  std::vector<wire::StoredCutT> parts = co_await select_cut_parts(context.get_record(), request.cut, groups);
+  // The root of another group may be unreadable.
+  if (const wire::RegionT* region = find_region(context.get_record().regions, request.region)) {
+    std::ranges::stable_partition(parts, [&](const wire::StoredCutT& part) { return part.group == region->group; });
+  }
+  size_t selected_index = 0;
+  for (size_t index = 0; index < parts.size() && parts.size() > 1; ++index) {
+    const Result<wire::CutRootT> root = co_await read_cut_root(store, *parts[index].root).as_result();
+    if (!root) {
+      selected_index = index;  // Unless another part has the region, the export reports why this one is unreadable.
+    } else if (find_region(root->regions, request.region) != nullptr) {
+      selected_index = index;
       break;
     }
   }
   // A compaction may have replaced the root meanwhile.
-  const wire::StoredCutT* part = find_cut_part(context.get_record(), parts[index].id, parts[index].group);
-  co_return part != nullptr ? *part : parts[index];
+  const wire::StoredCutT& selected = parts[selected_index];
+  const wire::StoredCutT* part = find_cut_part(context.get_record(), selected.id, selected.group);
+  co_return part != nullptr ? *part : selected;
 }
 
 }  // namespace floe

@@ -1,5 +1,6 @@
 #include "leader/cuts/export_scheduler.h"
 
+#include "base/probe.h"
 #include "coherence/region_map.h"
 #include "leader/cuts/export_leases.h"
 #include "leader/membership/drop_policy.h"
@@ -9,6 +10,13 @@ namespace {
 
 /// An export waits for every dirty page of its region, however many.
 constexpr Duration kImageTimeout = 24h;
+
+/// A rollback or a deletion can replace `region` while its image waits for the stop point, but not from then until the
+/// image is saved. The root would name the new region, and have the pages of the old addresses.
+bool has_same_pages(const ClusterRecord& record, const wire::RegionT& region) {
+  const wire::RegionT* live = find_region(record.regions, region.name);
+  return live != nullptr && live->first_page == region.first_page && live->size == region.size;
+}
 
 }  // namespace
 
@@ -37,10 +45,20 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
     if (region == nullptr) {
       co_return make_error(ErrorCode::kNotFound, "there is no region named \"{}\"", request.region);
     }
+    const wire::RegionT requested_region = *region;
     ImageOutcome outcome = co_await try_save_image(get_region_chunks(region->first_page, region->size), lease);
-    if (outcome.root) {
+    if (outcome.root && has_same_pages(context_.get_record(), requested_region)) {
       reply.root = std::make_unique<wire::BlobT>(*std::move(outcome.root));
       co_return std::move(reply);
+    }
+    if (outcome.root) {
+      count_probe<"control.export_region_replaced">();
+      RecordWriter::Mutation erase_lease = [id = lease.id, root = *outcome.root](ClusterRecord& record) -> Result<> {
+        std::erase_if(record.exports, [&](const auto& other) { return other->id == id && *other->root == root; });
+        return Ok{};
+      };
+      co_await context_.writer.update(std::move(erase_lease));
+      continue;
     }
     lock.reset();  // A checkpoint or the export of another region may not need the missing nodes.
     co_await wait_for_nodes(std::move(outcome.missing_nodes));
@@ -52,7 +70,7 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
   const wire::StoredCutT* current = find_cut_part(context_.get_record(), cut.id, cut.group);
   lease.root = std::make_unique<wire::BlobT>(current != nullptr ? *current->root : *cut.root);
   RecordWriter::Mutation add_lease = [cut_id = cut.id, group = cut.group, lease](ClusterRecord& record) -> Result<> {
-    FLOE_RETURN_IF_ERROR(select_cut_parts(record, cut_id, record.groups.empty() ? GroupScope() : GroupScope{group}));
+    FLOE_RETURN_IF_ERROR(check_part_retained(record, cut_id, group));
     record.exports.push_back(std::make_unique<wire::ExportLeaseT>(lease));
     return Ok{};
   };

@@ -7,6 +7,7 @@
 #include "control/timing.h"
 #include "leader/cuts/cut_scheduler.h"
 #include "leader/cuts/retention.h"
+#include "leader/membership/manifest_publisher.h"
 #include "leader/power/power_supervisor.h"
 
 namespace floe {
@@ -21,7 +22,7 @@ constexpr Duration kEarlyCheckpointDelay = 1s;
 
 Future<> GroupCheckpointer::run() {
   const Duration interval = context_.options.checkpoint_interval;
-  // The interval counts from the last cut, which an earlier leader may have saved.
+  // The interval counts from the oldest unsaved work of any group, which may precede this leader.
   TimePoint next_time = context_.clock.now() + interval - from_seconds(summarize_power(context_).unsaved_seconds);
   const GroupScope groups{group_};
   while (interval > 0s) {
@@ -78,14 +79,15 @@ bool GroupCheckpointer::has_plain_write() const {
 // The checkpoints of an empty group expire the cuts in which it was not.
 bool GroupCheckpointer::needs_checkpoint() const {
   const ClusterRecord& record = context_.get_record();
-  return has_group(record, group_) && (record.groups.empty() || has_unsaved_state(record, group_) ||
+  return has_group(record, group_) && (may_differ_from_base_cut(record, group_) ||
                                        (is_group_empty(record, group_) && !is_group_unused(record, group_)));
 }
 
 bool GroupCheckpointer::needs_early_checkpoint() const {
   const bool is_write_due = has_plain_write() && context_.clock.now() >= plain_write_due_time_ && has_tasks(context_);
   return !due_checkpoint_ && !cuts_.is_saving_group(group_) && !stops_.is_frozen() &&
-         (is_write_due || needs_cut_for_rollback(context_.get_record(), group_));
+         (is_write_due || needs_cut_for_rollback(context_.get_record(), group_) ||
+          retains_many_published_roots(context_.get_record(), group_));
 }
 
 // A client that keeps writing bars the rollback again at once, so its delay doubles. These checkpoints take at most a

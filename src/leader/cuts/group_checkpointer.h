@@ -40,7 +40,7 @@ class GroupCheckpointer : public AsyncScope {
   /// False if there are named groups, and a cut of this one would change nothing.
   bool needs_checkpoint() const;
   /// Whether the start or the end of a job, or a plain client's write, bars the automatic rollback of a running job
-  /// until the next cut.
+  /// until the next cut, or only a cut lets the published roots be replaced.
   bool needs_early_checkpoint() const;
   /// Spaces the early checkpoints for plain clients, after a periodic checkpoint that began at `start_time`.
   void defer_plain_write_checkpoint(TimePoint start_time);

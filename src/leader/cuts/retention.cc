@@ -9,6 +9,7 @@
 #include "env/metadata_store.h"
 #include "jobs/job_cluster.h"
 #include "leader/cuts/export_leases.h"
+#include "leader/request_gate.h"
 #include "wire/codec.h"
 
 namespace floe {
@@ -50,13 +51,24 @@ std::map<CutId, CutId> get_parent_cuts(const ClusterRecord& record, const std::s
   return parents;
 }
 
+/// Erases the parts that satisfy `is_erased`. The next part of the same cut takes over `saved_groups`.
+void erase_parts(ClusterRecord& record, auto is_erased) {
+  for (size_t index = 0; index + 1 < record.cuts.size(); ++index) {
+    wire::StoredCutT& part = *record.cuts[index];
+    if (record.cuts[index + 1]->id == part.id && !part.saved_groups.empty() && is_erased(record.cuts[index])) {
+      record.cuts[index + 1]->saved_groups = std::move(part.saved_groups);
+    }
+  }
+  std::erase_if(record.cuts, is_erased);
+}
+
 /// Removes the parts in `keys`. Their children then descend from their parents.
 void remove_cuts(ClusterRecord& record, const std::set<PartKey>& keys) {
   std::map<std::string, std::map<CutId, CutId>> parents_by_group;
   for (const std::string& group : list_groups(record)) {
     parents_by_group[group] = get_parent_cuts(record, group);
   }
-  std::erase_if(record.cuts, [&](const auto& cut) { return keys.contains(get_part_key(*cut)); });
+  erase_parts(record, [&](const auto& cut) { return keys.contains(get_part_key(*cut)); });
   for (const auto& cut : record.cuts) {
     const std::map<CutId, CutId>& parents = parents_by_group.at(cut->group);
     for (CutId parent = parents.at(cut->id); keys.contains({parent, cut->group}) && parents.at(parent) < parent;) {
@@ -201,6 +213,7 @@ std::set<CutId> list_cut_history(const ClusterRecord& record, CutId cut, const s
 }
 
 void add_cut(ClusterRecord& record, std::vector<wire::StoredCutT> parts) {
+  std::ranges::transform(parts, std::back_inserter(parts.front().saved_groups), &wire::StoredCutT::group);
   for (wire::StoredCutT& cut : parts) {
     cut.parent_cut = static_cast<int64_t>(std::exchange(find_or_add_group(record, cut.group).base_cut, cut.id));
     record.cuts.push_back(std::make_unique<wire::StoredCutT>(std::move(cut)));
@@ -222,7 +235,12 @@ void remove_unused_groups(ClusterRecord& record, const std::vector<std::string>&
     // A formation takes a record without cuts for that of a cluster that has never had one.
     if (is_group_unused(record, group) && std::ranges::count(kept_groups, group) == 0 && !record.is_alarmed &&
         (record.cuts.empty() || !std::ranges::all_of(record.cuts, is_in_group))) {
-      std::erase_if(record.cuts, is_in_group);
+      for (const auto& cut : record.cuts) {  // These parts are empty, so their cuts stay whole.
+        if (is_in_group(cut)) {
+          std::erase(find_cut(record, cut->id)->saved_groups, group);
+        }
+      }
+      erase_parts(record, is_in_group);
       std::erase_if(record.groups, [&](const auto& entry) { return entry->name == group; });
     }
   }
@@ -267,6 +285,28 @@ Result<> check_pin_fits(const ClusterRecord& record, const wire::StoredCutT& cut
   return Ok{};
 }
 
+Result<> set_cut_pinned(ClusterRecord& record, const wire::PinCutRequestT& request) {
+  const std::vector<const wire::StoredCutT*> parts = list_cut_parts(record, request.cut);
+  if (request.is_pinned || parts.empty()) {
+    FLOE_RETURN_IF_ERROR(select_cut_parts(record, request.cut, request.groups));
+  }
+  for (const wire::StoredCutT* part : parts) {
+    if (!request.is_pinned && part->is_pinned && part->pin_version > request.ticket.record_version()) {
+      return make_overtaken_error(fmt::format("cut {} was pinned", part->id));
+    }
+    if (request.is_pinned && !part->is_pinned) {
+      FLOE_RETURN_IF_ERROR(check_pin_fits(record, *part));
+    }
+    wire::StoredCutT& stored = *find_cut_part(record, part->id, part->group);
+    stored.is_pinned = request.is_pinned;
+    stored.pin_version = record.version + 1;
+  }
+  if (!request.is_pinned) {
+    expire_cuts(record);
+  }
+  return Ok{};
+}
+
 void expire_cuts(ClusterRecord& record) { retain_cuts(record, kRecentCutCount, find_restart_cuts(record, 0)); }
 
 void expire_optional_cuts(ClusterRecord& record) { retain_cuts(record, 1, find_restart_cuts(record, 1)); }
@@ -278,8 +318,14 @@ void expire_one_restart_cut(ClusterRecord& record) {
     return;
   }
   std::erase_if(cuts, [&](const auto& entry) { return get_part(record, entry.first).is_pinned; });
-  if (cuts.size() > 1) {
-    cuts.erase(std::ranges::min_element(cuts, {}, [](const auto& entry) { return entry.second.step_index; }));
+  std::map<std::string, size_t> count_by_group;
+  for (const PartKey& key : std::views::keys(cuts)) {
+    ++count_by_group[key.second];
+  }
+  auto candidates = std::views::filter(cuts, [&](const auto& entry) { return count_by_group[entry.first.second] > 1; });
+  if (!candidates.empty()) {
+    cuts.erase(
+        std::ranges::min_element(candidates, {}, [](const auto& entry) { return entry.second.step_index; }).base());
   }
   retain_cuts(record, 1, cuts);
 }

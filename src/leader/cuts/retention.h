@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/cluster_record.h"
+#include "wire/admin.fbs.h"
 
 namespace floe {
 
@@ -23,6 +24,8 @@ void remove_unused_groups(ClusterRecord& record, const std::vector<std::string>&
 void limit_cut_list_size(ClusterRecord& record);
 /// Fails with kNoSpace if the record has no room to keep `cut` for good.
 Result<> check_pin_fits(const ClusterRecord& record, const wire::StoredCutT& cut);
+/// Pins or unpins every retained part of `request.cut`.
+Result<> set_cut_pinned(ClusterRecord& record, const wire::PinCutRequestT& request);
 
 /// Removes the cuts that are not retained. Retained are the newest two, the parent of the newest, pinned cuts, the cut
 /// that the live space descends from, and restart cuts.
@@ -31,7 +34,7 @@ void expire_cuts(ClusterRecord& record);
 /// step.
 void expire_optional_cuts(ClusterRecord& record);
 /// Also removes the newest cut if a restore has abandoned it, and otherwise the restart cut with the fewest completed
-/// steps, unless it is the only one.
+/// steps, unless it is the only one of its group.
 void expire_one_restart_cut(ClusterRecord& record);
 
 /// Names the exports, and the pinned and restart cuts that `expire_optional_cuts` retains.

@@ -10,6 +10,13 @@ bool is_process_attached(const ClusterRecord& record, const wire::UnsyncedTaskFi
   return member != nullptr && is_participant(*member) && member->process_id == files.process_id;
 }
 
+void add_files(wire::StoredCutT& cut, NodeId node, const std::vector<std::string>& paths) {
+  cut.unsynced_file_nodes.insert(std::ranges::lower_bound(cut.unsynced_file_nodes, node), node);
+  add_paths(paths, cut.unsynced_files);
+}
+
+}  // namespace
+
 void add_paths(const std::vector<std::string>& new_paths, std::vector<std::string>& paths) {
   for (const std::string& path : new_paths) {
     if (paths.size() < kMaxUnsyncedFileCount && std::ranges::count(paths, path) == 0) {
@@ -17,13 +24,6 @@ void add_paths(const std::vector<std::string>& new_paths, std::vector<std::strin
     }
   }
 }
-
-void add_files(wire::StoredCutT& cut, NodeId node, const std::vector<std::string>& paths) {
-  cut.unsynced_file_nodes.insert(std::ranges::lower_bound(cut.unsynced_file_nodes, node), node);
-  add_paths(paths, cut.unsynced_files);
-}
-
-}  // namespace
 
 Result<> set_unsynced_files(ClusterRecord& record, NodeId node, const std::vector<std::string>& paths) {
   if (!contains_node(list_participants(record), node)) {

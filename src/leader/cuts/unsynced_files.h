@@ -5,6 +5,9 @@
 
 namespace floe {
 
+/// Appends those of `new_paths` that `paths` lacks, up to the limit of a cut.
+void add_paths(const std::vector<std::string>& new_paths, std::vector<std::string>& paths);
+
 /// Applies a RecordUnsyncedFilesRequest of `node`.
 Result<> set_unsynced_files(ClusterRecord& record, NodeId node, const std::vector<std::string>& paths);
 

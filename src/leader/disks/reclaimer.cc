@@ -188,7 +188,8 @@ Future<Epoch> Reclaimer::list_roots(std::vector<NodeId>& nodes, std::vector<wire
     Future<> turn = yield_to_placement_change(permit->make_preemptible(stops_.wait_for_turn(permit)));
     co_await supervise_future(*this, std::move(turn), std::move(update_priority));
     if (!lacks_reserved_space()) {
-      co_await publisher_.refresh_manifests(permit).as_result();  // The old ones only cost space.
+      // The old ones only cost space.
+      co_await publisher_.refresh_manifests(permit, measure_pressure() != SpacePressure::kNone).as_result();
     }
   }
   is_requested_ = false;

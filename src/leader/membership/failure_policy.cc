@@ -158,9 +158,9 @@ std::string FailurePolicy::advise_restore(const std::vector<NodeId>& lost_nodes)
     return fmt::format("run `floe restore {}`, which discards the writes of {} since the last cut",
                        format_group_options(groups), describe_groups(groups));
   }
-  const CutId cut = get_last_cut(record);
-  return cut == kNoCut ? "start again with `floe down --force` and `floe up`, since there is no cut"
-                       : fmt::format("run `floe restore`, which discards every write since cut {}", cut);
+  return list_last_cuts(record).empty()
+             ? "start again with `floe down --force` and `floe up`, since there is no cut"
+             : fmt::format("run `floe restore`, which discards every write since {}", describe_last_cuts(record));
 }
 
 FailurePolicy::FailurePolicy(const LeaderContext& context, Store& store, StopController& stops, LeaseGranter& leases,

@@ -11,6 +11,10 @@ namespace {
 
 /// A drop reads every root, so from this count on a publication tries to replace them.
 constexpr size_t kUsualRootCount = 8;
+/// From this count on, the groups that rely on the roots save a checkpoint early.
+constexpr size_t kEarlyCheckpointRootCount = 16;
+/// From this count on, the roots are replaced even if nodes rely on them.
+constexpr size_t kForcedReplacementRootCount = 48;
 /// Bounds the record while a silent node prevents that.
 constexpr size_t kMaxRootCount = 64;
 constexpr Duration kPublicationRetryDelay = 1s;
@@ -22,10 +26,27 @@ std::vector<NodeId> list_unmarked_nodes(const ClusterRecord& record) {
   });
 }
 
+/// Whether a participant outside `nodes` may have pages that only the published roots list, of a group in which it is
+/// unmarked.
+bool are_roots_needed(const ClusterRecord& record, const std::set<NodeId>& nodes) {
+  return std::ranges::any_of(list_groups(record), [&](const std::string& group) {
+    return std::ranges::any_of(get_group(record, group).published_nodes, [&](NodeId node) {
+      return !nodes.contains(node) && is_participant(*find_member(record, node)) &&
+             !has_changed_group(record, group, node);
+    });
+  });
+}
+
+bool can_replace_roots(const ClusterRecord& record, const std::set<NodeId>& nodes, RootReplacement replacement) {
+  return replacement != RootReplacement::kNever && std::ranges::includes(nodes, list_unmarked_nodes(record)) &&
+         (replacement == RootReplacement::kAlways || record.published_roots.size() >= kForcedReplacementRootCount ||
+          !are_roots_needed(record, nodes));
+}
+
+/// `root` may list pages of `stale_groups` that a rollback has discarded.
 Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root, const std::set<NodeId>& nodes,
-                  bool keeps_roots) {
-  if (!keeps_roots && std::ranges::includes(nodes, list_unmarked_nodes(record))) {
-    // A node that is marked in one group may rely on the old roots for another.
+                  RootReplacement replacement, const std::set<std::string>& stale_groups) {
+  if (can_replace_roots(record, nodes, replacement)) {
     for (const std::string& group : list_groups(record)) {
       const MutableGroupState state = find_or_add_group(record, group);
       for (const NodeId node : state.published_nodes) {
@@ -46,7 +67,15 @@ Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root,
     if (has_changed_since_base_cut(record, node)) {
       count_probe<"control.manifest_published">();
     }
-    for (const std::string& group : list_groups(record)) {
+  }
+  for (const std::string& group : list_groups(record)) {
+    if (stale_groups.contains(group)) {
+      // Publications run one at a time, so no earlier root follows the rollback either.
+      count_probe<"control.manifest_overlapped_rollback">();
+      find_or_add_group(record, group).obsolete_root_count = record.published_roots.size();
+      continue;
+    }
+    for (const NodeId node : nodes) {
       if (has_changed_group(record, group, node)) {
         set_change_epoch(record, group, node, 0);
         add_published_node(record, group, node);
@@ -57,6 +86,11 @@ Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root,
 }
 
 }  // namespace
+
+bool retains_many_published_roots(const ClusterRecord& record, const std::string& group) {
+  return record.published_roots.size() >= kEarlyCheckpointRootCount && !record.groups.empty() &&
+         !get_group(record, group).published_nodes.empty();
+}
 
 ManifestPublisher::ManifestPublisher(const LeaderContext& context, StopController& stops, Store& store)
     : context_(context), stops_(stops), store_(store), messenger_(context.router, context.get_record().generation) {
@@ -168,7 +202,7 @@ Future<> ManifestPublisher::publish_drained_nodes() {
     Result<> result = Ok{};
     if (!nodes.empty()) {
       count_probe<"control.drained_node_published">();
-      result = co_await publish_root(permit, nodes, true).as_result();
+      result = co_await publish_root(permit, nodes, RootReplacement::kNever).as_result();
     }
     lock.reset();
     permit.reset();
@@ -180,11 +214,14 @@ Future<> ManifestPublisher::publish_drained_nodes() {
   }
 }
 
-Future<> ManifestPublisher::refresh_manifests(StopController::Permit permit) {
+Future<> ManifestPublisher::refresh_manifests(StopController::Permit permit, bool is_short_of_space) {
   const AsyncMutex::Lock lock = co_await mutex_.lock();
-  if (!context_.get_record().published_roots.empty()) {
+  const RootReplacement replacement = is_short_of_space ? RootReplacement::kAlways : RootReplacement::kIfUnneeded;
+  const std::vector<NodeId> nodes = list_unmarked_nodes(context_.get_record());
+  if (!context_.get_record().published_roots.empty() &&
+      can_replace_roots(context_.get_record(), std::set(nodes.begin(), nodes.end()), replacement)) {
     // With no unmarked node, this only erases the roots.
-    co_await publish_root(std::move(permit), list_unmarked_nodes(context_.get_record()), false);
+    co_await publish_root(std::move(permit), nodes, replacement);
   }
   co_return Ok{};
 }
@@ -193,22 +230,33 @@ Future<> ManifestPublisher::publish_manifests(StopController::Permit permit, std
   const AsyncMutex::Lock lock = co_await mutex_.lock();
   std::erase_if(nodes, [this](NodeId node) { return !has_changed_since_base_cut(context_.get_record(), node); });
   if (!nodes.empty()) {
-    co_await publish_root(std::move(permit), std::move(nodes), false);
+    co_await publish_root(std::move(permit), std::move(nodes), RootReplacement::kIfUnneeded);
   }
   co_return Ok{};
 }
 
-Future<> ManifestPublisher::publish_root(StopController::Permit permit, std::vector<NodeId> nodes, bool keeps_roots) {
+Future<> ManifestPublisher::publish_root(StopController::Permit permit, std::vector<NodeId> nodes,
+                                         RootReplacement replacement) {
   const NodeSet quiet_nodes = quiet_nodes_ = std::make_shared<std::set<NodeId>>(nodes.begin(), nodes.end());
-  if (const std::vector<NodeId> unmarked_nodes = list_unmarked_nodes(context_.get_record());
-      !keeps_roots && context_.get_record().published_roots.size() >= kUsualRootCount &&
-      context_.monitor.select_unreachable(unmarked_nodes).empty()) {
-    quiet_nodes->insert(unmarked_nodes.begin(), unmarked_nodes.end());
+  if (context_.get_record().published_roots.size() >= kUsualRootCount) {
+    const std::vector<NodeId> unmarked_nodes = list_unmarked_nodes(context_.get_record());
+    std::set<NodeId> all_nodes = *quiet_nodes;
+    all_nodes.insert(unmarked_nodes.begin(), unmarked_nodes.end());
+    if (can_replace_roots(context_.get_record(), all_nodes, replacement) &&
+        context_.monitor.select_unreachable(unmarked_nodes).empty()) {
+      *quiet_nodes = std::move(all_nodes);
+    }
   }
+  const uint64_t start_version = context_.get_record().version;
+  const std::vector<std::string> rolling_back_groups = list_rolling_back_groups(context_.get_record());
   const std::optional<wire::BlobT> root = co_await permit->make_preemptible(store_root(quiet_nodes));
   // A formation that lacks this commit still has the marks.
-  RecordWriter::Mutation commit = [root, quiet_nodes, keeps_roots](ClusterRecord& record) {
-    return add_root(record, root, *quiet_nodes, keeps_roots);
+  RecordWriter::Mutation commit = [root, quiet_nodes, replacement, start_version,
+                                   rolling_back_groups](ClusterRecord& record) {
+    std::set<std::string> stale_groups(rolling_back_groups.begin(), rolling_back_groups.end());
+    std::ranges::copy(list_groups_rolled_back_after(record, {}, start_version),
+                      std::inserter(stale_groups, stale_groups.end()));
+    return add_root(record, root, *quiet_nodes, replacement, stale_groups);
   };
   co_return co_await context_.writer.update_unreplicated(std::move(commit));
 }

@@ -7,6 +7,18 @@
 
 namespace floe {
 
+/// When a root that covers every unmarked node replaces the others.
+enum class RootReplacement : uint8_t {
+  /// Pages may move between unmarked nodes during the publication.
+  kNever,
+  kIfUnneeded,
+  /// It marks the nodes that rely on the others, so that the loss of one rolls its groups back.
+  kAlways,
+};
+
+/// Whether the record has so many published roots that they must soon be replaced, and `group` relies on them.
+bool retains_many_published_roots(const ClusterRecord& record, const std::string& group);
+
 /// Stores the locations of a node's pages between cuts, so that the node can be dropped although it has written.
 ///
 /// Invariant: each page of a node that is not marked as changed equals that in the newest of the record's
@@ -16,7 +28,9 @@ namespace floe {
 /// 2. Only then does each store a manifest of them, so the manifests of one root agree.
 /// 3. One commit adds the root, and clears the marks of the nodes that have not asked to write since step 1.
 ///
-/// A root that covers every unmarked node replaces the others. models/view_change.pml checks these rules.
+/// A root counts only for the groups that have not been rolling back at any time between steps 1 and 3. One that covers
+/// every unmarked node replaces the others, unless a node that is marked in one group relies on them for another.
+/// models/view_change.pml checks these rules for one group.
 class ManifestPublisher : public AsyncScope {
  public:
   ManifestPublisher(const LeaderContext& context, StopController& stops, Store& store);
@@ -40,7 +54,8 @@ class ManifestPublisher : public AsyncScope {
   /// Skips those of `nodes` that are unmarked once an earlier publication has ended.
   Future<> publish_manifests(StopController::Permit permit, std::vector<NodeId> nodes);
   /// Replaces the published roots, if any, with one that lists only current pages, so that they retain no garbage.
-  Future<> refresh_manifests(StopController::Permit permit);
+  /// If `is_short_of_space`, it marks the nodes that rely on the old roots. Otherwise it leaves those roots.
+  Future<> refresh_manifests(StopController::Permit permit, bool is_short_of_space);
 
  private:
   using NodeSet = std::shared_ptr<std::set<NodeId>>;
@@ -50,8 +65,8 @@ class ManifestPublisher : public AsyncScope {
   std::vector<NodeId> list_marked_drained_nodes() const;
   /// Returns the permit of a running view change, or else one that has preempted any routine operation.
   Future<StopController::Permit> acquire_urgent_turn();
-  /// The caller holds `mutex_`. If `keeps_roots`, pages may move between unmarked nodes meanwhile.
-  Future<> publish_root(StopController::Permit permit, std::vector<NodeId> nodes, bool keeps_roots);
+  /// The caller holds `mutex_`.
+  Future<> publish_root(StopController::Permit permit, std::vector<NodeId> nodes, RootReplacement replacement);
   /// Sends each of `nodes` its request, and returns the replies. A node that fails is erased from `nodes`.
   template <typename Reply, typename Request>
   Future<std::map<NodeId, Reply>> call_nodes(NodeSet nodes, std::function<Request(NodeId)> make_request);

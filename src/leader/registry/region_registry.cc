@@ -36,7 +36,9 @@ Result<PageIndex> find_free_pages(const ClusterRecord& record, const std::string
       }
     }
   }
-  for (PageIndex candidate : {record.next_region_page, PageIndex{0}}) {
+  // The newest region may have been deleted, and a retained cut may hold it.
+  const PageIndex next_page = record.next_region_page == 0 ? 0 : record.next_region_page + kChunkPageCount;
+  for (PageIndex candidate : {next_page, PageIndex{0}}) {
     for (const auto& [first_page, region_size] : regions) {
       if (first_page < candidate + page_count) {
         candidate = std::max(candidate, get_region_chunks(first_page, region_size).end() + kChunkPageCount);
@@ -77,6 +79,61 @@ Result<bool> is_deletion_applied(const ClusterRecord& record, const wire::Delete
   return is_request_applied(record, request.ticket);
 }
 
+/// The page bytes of the live regions of `group`, and those that are reserved for the other groups.
+double sum_admitted_bytes(const ClusterRecord& record, const std::string& group) {
+  uint64_t byte_count = sum_reserved_bytes(record, group);
+  for (const auto& region : record.regions) {
+    byte_count += region->group == group ? count_pages(region->size) * kPageSize : 0;
+  }
+  return static_cast<double>(byte_count);
+}
+
+/// Fails with kNoSpace unless the disks have room for a region of `size` bytes beside `other_bytes` of others.
+Result<> check_region_fits(const ClusterRecord& record, const DiskSpace& space, const std::string& name, uint64_t size,
+                           double other_bytes) {
+  if (record.regions.size() >= kMaxRegionCount) {
+    return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
+  }
+  const uint64_t disk_bytes = space.configured_bytes;
+  const double amplification = get_write_amplification(*record.placement);
+  const double region_bytes = (static_cast<double>(size) + other_bytes) * amplification;
+  const double needed_bytes = kReservedCopyCount * region_bytes;
+  if (size > kSpaceSize || needed_bytes > static_cast<double>(disk_bytes)) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "region \"{}\" of {} does not fit: {} copies of all regions, with parity, need {} of disk, and the "
+        "cluster has {}",
+        name, format_size(size), kReservedCopyCount, format_size(static_cast<uint64_t>(std::min(needed_bytes, 1e19))),
+        format_size(disk_bytes));
+  }
+  const double extra_bytes =
+      std::min(static_cast<double>(sum_extra_cut_bytes(record)) * amplification, static_cast<double>(space.used_bytes));
+  if (extra_bytes > 0 && get_needed_capacity(region_bytes, extra_bytes) > static_cast<double>(space.capacity_bytes)) {
+    return make_error(ErrorCode::kNoSpace, "region \"{}\" of {} does not fit beside the {} of disk that are held by {}",
+                      name, format_size(size), format_size(static_cast<uint64_t>(extra_bytes)),
+                      fmt::join(describe_extra_cuts(record), ", "));
+  }
+  return Ok{};
+}
+
+/// The same for the region that `request` creates.
+Result<> check_creation_fits(const ClusterRecord& record, const DiskSpace& space,
+                             const wire::OpenRegionRequestT& request) {
+  FLOE_RETURN_IF_ERROR(check_region_fits(record, space, request.name, request.size, sum_region_bytes(record)));
+  const Result<> room =
+      check_region_fits(record, space, request.name, request.size, sum_admitted_bytes(record, request.group));
+  if (!room) {
+    std::vector<std::string> groups = list_groups(record);
+    std::erase_if(groups, [&](const std::string& group) {
+      return group == request.group || get_group(record, group).deleted_regions.empty();
+    });
+    return make_error(ErrorCode::kNoSpace,
+                      "{}; a restore would bring back the deleted regions of {}, so run `floe checkpoint` first",
+                      room.error().message, describe_groups(groups));
+  }
+  return Ok{};
+}
+
 Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& request, const DiskSpace& space) {
   if (const Result<wire::RegionT> existing = open_existing_region(record, request);
       !existing.has_error(ErrorCode::kNotFound)) {
@@ -85,28 +142,7 @@ Result<> add_region(ClusterRecord& record, const wire::OpenRegionRequestT& reque
   FLOE_RETURN_IF_ERROR(check_not_deleted(record, request));
   FLOE_RETURN_IF_ERROR(validate_layout(request));
   FLOE_RETURN_IF_ERROR(check_group_fits(record, request.group));
-  if (record.regions.size() >= kMaxRegionCount) {
-    return make_error(ErrorCode::kNoSpace, "a cluster can have at most {} regions", kMaxRegionCount);
-  }
-  const uint64_t disk_bytes = space.configured_bytes;
-  const double amplification = get_write_amplification(*record.placement);
-  const double region_bytes = (static_cast<double>(request.size) + sum_region_bytes(record)) * amplification;
-  const double needed_bytes = kReservedCopyCount * region_bytes;
-  if (request.size > kSpaceSize || needed_bytes > static_cast<double>(disk_bytes)) {
-    return make_error(
-        ErrorCode::kNoSpace,
-        "region \"{}\" of {} does not fit: {} copies of all regions, with parity, need {} of disk, and the "
-        "cluster has {}",
-        request.name, format_size(request.size), kReservedCopyCount,
-        format_size(static_cast<uint64_t>(std::min(needed_bytes, 1e19))), format_size(disk_bytes));
-  }
-  const double extra_bytes =
-      std::min(static_cast<double>(sum_extra_cut_bytes(record)) * amplification, static_cast<double>(space.used_bytes));
-  if (extra_bytes > 0 && get_needed_capacity(region_bytes, extra_bytes) > static_cast<double>(space.capacity_bytes)) {
-    return make_error(ErrorCode::kNoSpace, "region \"{}\" of {} does not fit beside the {} of disk that are held by {}",
-                      request.name, format_size(request.size), format_size(static_cast<uint64_t>(extra_bytes)),
-                      fmt::join(describe_extra_cuts(record), ", "));
-  }
+  FLOE_RETURN_IF_ERROR(check_creation_fits(record, space, request));
   const Result<PageIndex> first_page = find_free_pages(record, request.group, request.size);
   FLOE_RETURN_IF_ERROR(first_page);
   wire::RegionT region{.name = request.name,
@@ -176,6 +212,31 @@ Future<T> make_repeatable(Future<T> step) {
 
 }  // namespace
 
+Result<> check_restored_regions_fit(const LeaderContext& context, const GroupScope& groups,
+                                    const std::vector<wire::RegionT>& regions) {
+  ClusterRecord restored = context.get_record();
+  double restored_bytes = 0;
+  for (const std::string& group : groups) {
+    replace_regions(restored, group, {});
+  }
+  for (const wire::RegionT& region : regions) {
+    restored_bytes += static_cast<double>(count_pages(region.size) * kPageSize);
+  }
+  const double total_bytes = restored_bytes + sum_admitted_bytes(restored, groups.front());
+  const uint64_t disk_bytes = measure_disk_space(context).configured_bytes;
+  const double factor = kReservedCopyCount * get_amplification(context);
+  const double max_bytes = static_cast<double>(disk_bytes) / factor;
+  if (total_bytes > std::max(max_bytes, sum_admitted_bytes(context.get_record(), groups.front())) &&
+      restored_bytes <= max_bytes) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "the regions of the cut do not fit beside those of the other groups: {} copies, with parity, need "
+        "{} of disk, and the cluster has {}; delete regions and run `floe checkpoint`, or add nodes",
+        kReservedCopyCount, format_size(static_cast<uint64_t>(total_bytes * factor)), format_size(disk_bytes));
+  }
+  return Ok{};
+}
+
 Result<> check_complete(const wire::RegionT& region) {
   if (region.is_incomplete) {
     return make_error(ErrorCode::kConflict,
@@ -243,7 +304,10 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
       co_await deleted;
     }
   }
-  co_await wait_for_disk_sizes(request);
+  RoomCheck check = [request](const ClusterRecord& record, const DiskSpace& space) {
+    return check_creation_fits(record, space, request);
+  };
+  co_await wait_for_disk_sizes(std::move(check));
   AsyncMutex::Lock client_lock = co_await admit_change(request.ticket);
   RecordWriter::Mutation create = [request, space = measure_disk_space(context_)](ClusterRecord& record) -> Result<> {
     FLOE_RETURN_IF_ERROR(check_sender_participates(record, request.ticket));
@@ -258,22 +322,22 @@ Future<> RegionRegistry::create_region(wire::OpenRegionRequestT request, uint64_
 }
 
 Future<> RegionRegistry::check_room(uint64_t size, std::string name) {
-  const wire::OpenRegionRequestT request{.name = std::move(name), .size = size};
-  co_await wait_for_disk_sizes(request);
-  ClusterRecord record = context_.get_record();
-  co_return add_region(record, request, measure_disk_space(context_));
+  RoomCheck check = [size, name](const ClusterRecord& record, const DiskSpace& space) {
+    return check_region_fits(record, space, name, size, sum_region_bytes(record));
+  };
+  co_await wait_for_disk_sizes(check);
+  co_return check(context_.get_record(), measure_disk_space(context_));
 }
 
-Future<> RegionRegistry::wait_for_disk_sizes(wire::OpenRegionRequestT request) {
+Future<> RegionRegistry::wait_for_disk_sizes(RoomCheck check) {
   // A new etcd member occupies its preallocated log for about half of this time.
   const TimePoint settled_time = context_.clock.now() + 500ms;
   const auto has_report = [this](NodeId node) { return context_.monitor.get_health(node).report.has_value(); };
   while (true) {
-    ClusterRecord record = context_.get_record();
+    const ClusterRecord& record = context_.get_record();
     const bool is_certain =
         context_.clock.now() >= settled_time && std::ranges::all_of(list_holders(record), has_report);
-    if (are_sharing_counts_applied(context_) &&
-        (is_certain || !add_region(record, request, measure_disk_space(context_)).has_error(ErrorCode::kNoSpace))) {
+    if (are_sharing_counts_applied(context_) && (is_certain || check(record, measure_disk_space(context_)))) {
       co_return Ok{};
     }
     co_await context_.monitor.wait_for_reports();
@@ -307,14 +371,17 @@ Future<bool> RegionRegistry::record_job(wire::OpenRegionRequestT request) {
 
 Future<> RegionRegistry::remove_ended_jobs(wire::RegionT region) {
   StopController::Permit permit = co_await stops_.acquire();
+  const uint64_t rollback_version = get_group(context_.get_record(), region.group).rollback_version;
   const wire::FindRegionUsersReplyT users =
       co_await permit->make_preemptible(with_timeout(context_.clock, find_users(region), kAnswerTimeout));
   permit.reset();
   for (const auto& job : users.jobs) {
     std::erase(region.job_ids, job->id);
   }
-  RecordWriter::Mutation remove_jobs = [region](ClusterRecord& record) -> Result<> {
-    if (wire::RegionT* live = find_created_region(record, region.name, region.creation_id)) {
+  RecordWriter::Mutation remove_jobs = [region, rollback_version](ClusterRecord& record) -> Result<> {
+    // A rollback may have brought the ended jobs back.
+    if (wire::RegionT* live = find_created_region(record, region.name, region.creation_id);
+        live != nullptr && check_not_rolled_back(record, region.group, rollback_version)) {
       std::erase_if(live->job_ids, [&](uint64_t job_id) { return is_job_recorded(region, job_id); });
     }
     return Ok{};

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
+
 #include "base/async_mutex.h"
+#include "leader/capacity/capacity.h"
 #include "leader/cuts/stop_controller.h"
 
 namespace floe {
@@ -15,7 +18,8 @@ class RegionRegistry : public AsyncScope {
   Future<> complete_import(wire::CompleteImportRequestT request);
   /// Deletes at a stop point, so that no message about the region's pages is in flight.
   Future<> delete_region(wire::DeleteRegionRequestT request);
-  /// Fails, with the figures, if the disks have no room for another region of `size` bytes and that `name`.
+  /// Fails, with the figures, if the disks have no room for `size` bytes beside the live regions. `name` is for
+  /// the message.
   Future<> check_room(uint64_t size, std::string name);
   /// Deletes those that have `is_owned_by_job`.
   Future<> delete_regions_of_ended_jobs();
@@ -23,10 +27,12 @@ class RegionRegistry : public AsyncScope {
   Future<> run();
 
  private:
+  using RoomCheck = std::function<Result<>(const ClusterRecord& record, const DiskSpace& space)>;
+
   /// Unless `replaced_import_id` is 0, first deletes the incomplete region that this import has left.
   Future<> create_region(wire::OpenRegionRequestT request, uint64_t replaced_import_id);
-  /// Completes once the reports show that the region of `request` fits, or show for certain that it does not.
-  Future<> wait_for_disk_sizes(wire::OpenRegionRequestT request);
+  /// Completes once the reports show that `check` passes, or show for certain that it does not.
+  Future<> wait_for_disk_sizes(RoomCheck check);
   /// Returns `Region.is_inherited`.
   Future<bool> record_job(wire::OpenRegionRequestT request);
   Future<> remove_ended_jobs(wire::RegionT region);
@@ -44,6 +50,11 @@ class RegionRegistry : public AsyncScope {
   AsyncMutex cleanup_mutex_;
   AsyncMutex job_mutex_;  ///< All tasks of a job open a region at once, and only the first updates the record.
 };
+
+/// Fails with kNoSpace if `regions`, in place of those of `groups`, need more room than the other groups leave. A
+/// restore that adds no bytes, or that would not fit even alone, passes: no deletion in another group could help it.
+Result<> check_restored_regions_fit(const LeaderContext& context, const GroupScope& groups,
+                                    const std::vector<wire::RegionT>& regions);
 
 /// Fails with kConflict if the import of `region` has not finished.
 Result<> check_complete(const wire::RegionT& region);

@@ -3,11 +3,13 @@
 #include "backup/backup_directory.h"
 #include "backup/job_conversion.h"
 #include "base/probe.h"
+#include "base/units.h"
 #include "coherence/pages/extents.h"
 #include "coherence/region_map.h"
 #include "control/cut_format.h"
 #include "control/timing.h"
 #include "jobs/record/job_record.h"
+#include "leader/capacity/capacity.h"
 #include "leader/cuts/retention.h"
 #include "leader/restore/cut_reader.h"
 
@@ -63,6 +65,40 @@ Result<> check_loaded_runs(std::vector<PageRun> runs, const RegionMap& regions) 
   return Ok{};
 }
 
+uint64_t sum_region_sizes(const wire::BackupCatalogT& catalog) {
+  uint64_t size = 0;
+  for (const auto& part : catalog.parts) {
+    for (const auto& region : part->regions) {
+      size += region->size;
+    }
+  }
+  return size;
+}
+
+/// Erases the finished jobs whose names the jobs of other groups have taken, and returns their ids. The ids of the cuts
+/// show which job is the later one, and the loaded cut has only one id.
+std::set<uint64_t> erase_replaced_jobs(wire::BackupCatalogT& catalog) {
+  const auto get_rank = [](const wire::BackupPartT& part, const wire::JobSummaryT& job) {
+    return std::pair(job.state < wire::JobState::kDone, part.cut);
+  };
+  std::map<std::string, std::pair<bool, CutId>> max_rank_by_name;
+  for (const auto& part : catalog.parts) {
+    for (const auto& job : part->jobs) {
+      max_rank_by_name[job->name] = std::max(max_rank_by_name[job->name], get_rank(*part, *job));
+    }
+  }
+  std::set<uint64_t> job_ids;
+  for (const auto& part : catalog.parts) {
+    for (const auto& job : part->jobs) {
+      if (get_rank(*part, *job) < max_rank_by_name.at(job->name)) {
+        job_ids.insert(job->id);
+      }
+    }
+    std::erase_if(part->jobs, [&](const auto& job) { return job_ids.contains(job->id); });
+  }
+  return job_ids;
+}
+
 }  // namespace
 
 Result<> add_loaded_cut(ClusterRecord& record, const LoadedCut& cut) {
@@ -93,15 +129,18 @@ Result<> add_loaded_cut(ClusterRecord& record, const LoadedCut& cut) {
     part.unix_seconds = std::ranges::max(cut.parts, {}, &wire::StoredCutT::unix_seconds).unix_seconds;
   }
   add_cut(record, std::move(parts));
+  record.next_region_page = std::max(record.next_region_page, cut.end_page);
   return Ok{};
 }
 
 BackupLoad::BackupLoad(const LeaderContext& context, Store& store, SharedFiles& files, const StopController& stops,
-                       Reclaimer& reclaimer, RegionRegistry& regions, wire::RestoreBackupRequestT request)
+                       CutScheduler& cuts, Reclaimer& reclaimer, RegionRegistry& regions,
+                       wire::RestoreBackupRequestT request)
     : context_(context),
       store_(store),
       files_(files),
       stops_(stops),
+      cuts_(cuts),
       reclaimer_(reclaimer),
       regions_(regions),
       request_(std::move(request)),
@@ -126,6 +165,7 @@ Future<> BackupLoad::check_cluster() {
     return make_frozen_cluster_error();
   }
   FLOE_RETURN_IF_ERROR(check_cluster_empty(context_.get_record(), cut_.removed_job_ids));
+  FLOE_RETURN_IF_ERROR(check_disk_space());
   return sleep_for(context_.clock, kLoadCheckInterval);
 }
 
@@ -155,8 +195,11 @@ Future<std::shared_ptr<const LoadedCut>> BackupLoad::load_cut() {
   catalog_ = co_await backup::read_catalog(*this, files_, request_.directory);
   std::vector<std::string> names = co_await files_.list_names(request_.directory);
   co_await backup::check_files_listed(catalog_, request_.directory, std::move(names));
+  replaced_job_ids_ = erase_replaced_jobs(catalog_);
   co_await check_backup_fits();
+  co_await free_disk_space();
   cut_.sweep_suspension = co_await reclaimer_.suspend_sweeps();
+  progress_time_ = context_.clock.now();
   co_await load_files();
   for (const auto& part : catalog_.parts) {
     wire::StoredCutT stored = co_await write_part(*part);
@@ -172,18 +215,35 @@ Future<std::shared_ptr<const LoadedCut>> BackupLoad::load_cut() {
 }
 
 Future<> BackupLoad::check_backup_fits() {
-  uint64_t size = 0;
-  for (const auto& part : catalog_.parts) {
-    for (const auto& region : part->regions) {
-      size += region->size;
-    }
-  }
-  const Result<> room = co_await regions_.check_room(size, "of the backup").as_result();
-  if (room.has_error(ErrorCode::kNoSpace)) {  // The names and addresses of deleted regions do not matter.
-    co_return make_error(ErrorCode::kNoSpace, "the disks are too small for the regions of {}, taken as one: {}",
+  const Result<> room = co_await regions_.check_room(sum_region_sizes(catalog_), "of the backup").as_result();
+  if (!room) {
+    co_return make_error(room.error().code, "the disks are too small for the regions of {}, taken as one: {}",
                          request_.directory, room.error().message);
   }
   co_return Ok{};
+}
+
+Future<> BackupLoad::free_disk_space() {
+  const DiskSpace space = measure_disk_space(context_);
+  const double needed_bytes = static_cast<double>(sum_region_sizes(catalog_)) * get_amplification(context_) +
+                              static_cast<double>(space.get_exhaustion_margin());
+  if (needed_bytes <= static_cast<double>(space.writable_bytes)) {
+    co_return Ok{};
+  }
+  const wire::CutRequestT checkpoint{.kind = wire::CutKind::kCheckpoint};
+  co_await cuts_.save_cut(checkpoint);
+  co_return co_await reclaimer_.free_optional_space();
+}
+
+Result<> BackupLoad::check_disk_space() const {
+  if (!cut_.sweep_suspension || context_.clock.now() - progress_time_ < context_.options.node_timeout) {
+    return Ok{};
+  }
+  if (const DiskSpace space = measure_disk_space(context_); space.free_bytes < space.get_exhaustion_margin()) {
+    return make_error(ErrorCode::kNoSpace, "the disks are full after {} of the {} in {}; see `floe status`",
+                      format_size(progress_.copied_bytes), format_size(progress_.total_bytes), request_.directory);
+  }
+  return Ok{};
 }
 
 Future<> BackupLoad::load_files() {
@@ -216,6 +276,7 @@ Future<> BackupLoad::load_jobs(const wire::BackupPartT& part, wire::BackupFileT 
     co_return make_error(ErrorCode::kDataLoss, "{}: {}", backup::join_path(request_.directory, entry.name),
                          jobs ? "it has a job of another group" : jobs.error().message);
   }
+  std::erase_if(*jobs, [this](const wire::JobRecordT& job) { return replaced_job_ids_.contains(job.id); });
   for (wire::JobRecordT& job : *jobs) {
     backup::convert_job(job, cut_.generation, request_.ticket.id(), catalog_.undo_directory);
     destination.jobs.push_back(std::move(job));
@@ -233,6 +294,7 @@ Future<Callback> BackupLoad::start_copy(size_t file_index, NodeId node) {
   co_return Callback([this, file, extents = std::move(reply.extents)]() mutable {
     file.destination->extent_lists.push_back(std::move(extents));
     progress_.copied_bytes += file.entry->page_count * kPageSize;
+    progress_time_ = context_.clock.now();
   });
 }
 
@@ -243,6 +305,7 @@ Future<wire::StoredCutT> BackupLoad::write_part(const wire::BackupPartT& part) {
   for (const auto& region : part.regions) {
     root.regions.push_back(std::make_unique<wire::RegionT>(*region));
     regions[region->first_page] = get_region_chunks(region->first_page, region->size).get_byte_count();
+    cut_.end_page = std::max(cut_.end_page, get_region_chunks(region->first_page, region->size).end());
   }
   const auto runs = std::make_shared<std::vector<PageRun>>();
   for (auto& entry : contents_by_group_[part.group]) {

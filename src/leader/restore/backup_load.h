@@ -9,6 +9,7 @@
 #include "backup/file_scheduler.h"
 #include "control/extent_lists.h"
 #include "env/shared_files.h"
+#include "leader/cuts/cut_scheduler.h"
 #include "leader/disks/reclaimer.h"
 #include "leader/registry/region_registry.h"
 #include "wire/backup.fbs.h"
@@ -20,6 +21,8 @@ struct LoadedCut {
   /// Those of the backup's groups, with no id and no epoch.
   std::vector<wire::StoredCutT> parts;
   Generation generation = kAnyGeneration;
+  /// The end of the last region of `parts`.
+  PageIndex end_page = 0;
   /// The jobs that still have a location, but that an operator has removed.
   std::set<uint64_t> removed_job_ids;
   /// No sweep frees the stripes of `parts` while this exists.
@@ -33,7 +36,7 @@ Result<> add_loaded_cut(ClusterRecord& record, const LoadedCut& cut);
 class BackupLoad : public AsyncScope {
  public:
   BackupLoad(const LeaderContext& context, Store& store, SharedFiles& files, const StopController& stops,
-             Reclaimer& reclaimer, RegionRegistry& regions, wire::RestoreBackupRequestT request);
+             CutScheduler& cuts, Reclaimer& reclaimer, RegionRegistry& regions, wire::RestoreBackupRequestT request);
 
   /// Fails as soon as the cluster has a region or a job, a freeze is requested, or the caller has gone.
   Future<std::shared_ptr<const LoadedCut>> run();
@@ -54,6 +57,10 @@ class BackupLoad : public AsyncScope {
   Future<> check_caller();
   Future<> find_removed_jobs();
   Future<> check_backup_fits();
+  /// Expires the cuts that hold deleted regions, if the backup does not fit beside them.
+  Future<> free_disk_space();
+  /// Fails with kNoSpace if the copies wait for disk space, since no sweep can free any.
+  Result<> check_disk_space() const;
   Future<> load_files();
   Future<> load_jobs(const wire::BackupPartT& part, wire::BackupFileT entry, NodeContents& destination);
   Future<Callback> start_copy(size_t file_index, NodeId node);
@@ -63,15 +70,18 @@ class BackupLoad : public AsyncScope {
   Store& store_;
   SharedFiles& files_;
   const StopController& stops_;
+  CutScheduler& cuts_;
   Reclaimer& reclaimer_;
   RegionRegistry& regions_;
   const wire::RestoreBackupRequestT request_;
   wire::Messenger messenger_;
   LoadedCut cut_;
   wire::BackupCatalogT catalog_;
+  std::set<uint64_t> replaced_job_ids_;
   std::map<std::string, std::map<NodeId, NodeContents>> contents_by_group_;
   std::vector<PageFile> page_files_;
   wire::BackupProgressT progress_;
+  TimePoint progress_time_;
   std::optional<backup::FileScheduler> scheduler_;
 };
 

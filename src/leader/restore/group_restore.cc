@@ -3,30 +3,17 @@
 #include <algorithm>
 
 #include "control/cut_format.h"
-#include "control/job_locations.h"
+#include "leader/registry/region_registry.h"
 #include "leader/restore/restore_check.h"
 
 namespace floe {
 namespace {
-
-/// A group that has no cut becomes empty, which only the loss of a node that has changed it justifies.
-Result<> check_groups_have_cuts(const LeaderContext& context, const wire::RestoreRequestT& request) {
-  const std::vector<std::string> lost_groups =
-      list_changed_groups(context.get_record(), list_unavailable_nodes(context));
-  for (const std::string& group : request.groups) {
-    if (std::ranges::count(lost_groups, group) == 0) {
-      FLOE_RETURN_IF_ERROR(select_cut_parts(context.get_record(), request.cut, {group}));
-    }
-  }
-  return Ok{};
-}
 
 Future<std::shared_ptr<RequestedRollback>> prepare_rollback(AsyncScope& /*scope*/, const LeaderContext& context,
                                                             Store& store, wire::RestoreRequestT request) {
   auto rollback = std::make_shared<RequestedRollback>();
   rollback->request = request;
   co_await check_requested_rollback(context.get_record(), *rollback);
-  co_await check_groups_have_cuts(context, request);
   if (request.cut != kNoCut) {
     const std::vector<wire::StoredCutT> parts =
         co_await select_parts_to_restore(context.get_record(), request.cut, request.groups);
@@ -35,6 +22,7 @@ Future<std::shared_ptr<RequestedRollback>> prepare_rollback(AsyncScope& /*scope*
       std::ranges::transform(root.regions, std::back_inserter(rollback->regions),
                              [](const auto& region) { return *region; });
     }
+    co_await check_restored_regions_fit(context, request.groups, rollback->regions);
   }
   co_await check_requested_rollback(context.get_record(), *rollback);
   co_return rollback;
@@ -42,7 +30,7 @@ Future<std::shared_ptr<RequestedRollback>> prepare_rollback(AsyncScope& /*scope*
 
 wire::RestoreReplyT make_group_restore_reply(const ClusterRecord& record, const wire::RestoreRequestT& request) {
   wire::RestoreReplyT reply{.cut = request.cut, .generation = record.generation};
-  for (const std::string& group : request.cut == kNoCut ? request.groups : GroupScope()) {
+  for (const std::string& group : request.cut == kNoCut && !request.is_empty ? request.groups : GroupScope()) {
     const GroupState state = get_group(record, group);
     reply.cut = std::max(reply.cut, request.is_dry_run ? state.base_cut : state.requested_cut);
   }

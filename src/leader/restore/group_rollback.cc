@@ -10,8 +10,8 @@ namespace floe {
 namespace {
 
 CutId select_rollback_cut(const ClusterRecord& record, const std::string& group, const RequestedRollback* requested) {
-  const bool is_named =
-      requested != nullptr && requested->request.cut != kNoCut && includes_group(requested->request.groups, group);
+  const bool is_named = requested != nullptr && (requested->request.cut != kNoCut || requested->request.is_empty) &&
+                        includes_group(requested->request.groups, group);
   return is_named ? requested->request.cut : get_group(record, group).base_cut;
 }
 
@@ -37,6 +37,21 @@ bool can_roll_back_automatically(const ClusterRecord& record, const std::string&
          find_irreplaceable_job_write(record, group) == nullptr && check_jobs_survive_rollback(record, group);
 }
 
+Result<> check_group_selection(const ClusterRecord& record, const wire::RestoreRequestT& request) {
+  if (request.is_empty && (request.groups.empty() || request.cut != kNoCut)) {
+    return make_error(ErrorCode::kInvalidArgument, "a restore to an empty state needs a group, and takes no cut");
+  }
+  for (const std::string& group : request.groups) {
+    if (!has_group(record, group)) {
+      return make_error(ErrorCode::kNotFound, "there is no group named '{:.100}'", group);
+    }
+  }
+  if (request.cut != kNoCut) {
+    FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut, request.groups));
+  }
+  return Ok{};
+}
+
 Result<> check_requested_rollback(const ClusterRecord& record, const RequestedRollback& rollback) {
   const wire::RestoreRequestT& request = rollback.request;
   if (rollback.error) {
@@ -49,10 +64,8 @@ Result<> check_requested_rollback(const ClusterRecord& record, const RequestedRo
       record.freeze_version > request.ticket.record_version()) {
     return make_overtaken_error("a restore began or a freeze completed");
   }
+  FLOE_RETURN_IF_ERROR(check_group_selection(record, request));
   for (const std::string& group : request.groups) {
-    if (!has_group(record, group)) {
-      return make_error(ErrorCode::kNotFound, "there is no group named '{:.100}'", group);
-    }
     if (get_group(record, group).is_rolling_back) {
       return make_error(ErrorCode::kUnavailable, "group {} is being rolled back", format_group(group));
     }
@@ -90,6 +103,7 @@ void set_restored_cut(ClusterRecord& record, const std::string& group, CutId cut
 
 void open_rollbacks(ClusterRecord& record, const std::vector<std::string>& changed_groups,
                     const RequestedRollback* requested) {
+  std::vector<std::string> automatic_groups;
   for (const std::string& group : list_groups(record)) {
     const bool is_requested = requested != nullptr && includes_group(requested->request.groups, group);
     const MutableGroupState state = find_or_add_group(record, group);
@@ -97,6 +111,9 @@ void open_rollbacks(ClusterRecord& record, const std::vector<std::string>& chang
       set_restored_cut(record, group, select_rollback_cut(record, group, requested), !is_requested,
                        is_requested ? requested->request : wire::RestoreRequestT());
       state.is_rolling_back = true;
+      if (!is_requested) {
+        automatic_groups.push_back(group);
+      }
     }
     if (state.is_rolling_back) {
       state.rollback_version = record.version + 1;
@@ -104,6 +121,12 @@ void open_rollbacks(ClusterRecord& record, const std::vector<std::string>& chang
   }
   if (requested != nullptr) {
     add_applied_request(record, requested->request.ticket.id());
+    record.group_rollback_notice.clear();
+  }
+  if (!automatic_groups.empty()) {
+    record.group_rollback_notice =
+        fmt::format("rolled {} back automatically after the failure of {}", describe_groups(automatic_groups),
+                    describe_nodes(record.dropping_nodes));
   }
   if (const std::vector<std::string> groups = list_rolling_back_groups(record); !groups.empty()) {
     reset_job_locations(record, groups, record.next_homes, true);

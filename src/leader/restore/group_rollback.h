@@ -24,6 +24,8 @@ struct RequestedRollback {
 /// Whether a rollback of `group` to its base cut discards only what its jobs recompute.
 bool can_roll_back_automatically(const ClusterRecord& record, const std::string& group);
 
+/// Fails unless `record` has the groups and the cut that `request` names.
+Result<> check_group_selection(const ClusterRecord& record, const wire::RestoreRequestT& request);
 /// Fails with the reason why `record` admits no such rollback.
 Result<> check_requested_rollback(const ClusterRecord& record, const RequestedRollback& rollback);
 

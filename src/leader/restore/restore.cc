@@ -30,17 +30,69 @@ void record_restore_request(ClusterRecord& record, const wire::RestoreRequestT& 
   add_applied_request(record, request.ticket.id());
   record.thaw_version = record.version + 1;
   record.restore_request_id = request.ticket.id();
-  record.restored_cut = get_newest_base_cut(record);
+  if (!request.keeps_base_cuts || record.mode != wire::Mode::kRestoring) {
+    record.restored_cut = kNoCut;
+    for (const std::string& group : list_groups(record, request.groups)) {
+      record.restored_cut = std::max(record.restored_cut, get_group(record, group).base_cut);
+    }
+  }
+  record.group_rollback_notice.clear();
   record.is_restore_paused = request.is_paused;
   record.restore_absent_nodes = request.absent_nodes;
+}
+
+CutId select_restored_cut(const ClusterRecord& record, const std::string& group, const wire::RestoreRequestT& request) {
+  const GroupState state = get_group(record, group);
+  if (request.keeps_base_cuts) {
+    return state.base_cut;
+  }
+  if (!includes_group(request.groups, group)) {
+    const auto choice = std::ranges::find(record.restore_choices, group, &wire::RestoreChoiceT::group);
+    const bool is_chosen = choice != record.restore_choices.end() &&
+                           ((*choice)->cut == kNoCut || find_cut_part(record, (*choice)->cut, group) != nullptr);
+    return is_chosen ? (*choice)->cut : state.get_last_cut();
+  }
+  if (request.cut == kNoCut && !request.is_empty) {
+    return state.get_last_cut();
+  }
+  return find_cut_part(record, request.cut, group) != nullptr ? request.cut : kNoCut;
+}
+
+// The last cuts of all groups fit together, but an older cut of one group may not fit those of the others.
+
+Result<> check_job_names_distinct(const ClusterRecord& record) {
+  std::map<std::string, std::string> group_by_job;
+  for (const wire::StoredCutT& cut : list_base_cuts(record)) {
+    for (const auto& job : cut.jobs) {
+      if (job->state < wire::JobState::kDone && !group_by_job.emplace(job->name, cut.group).second) {
+        return make_error(ErrorCode::kConflict, "the cuts of groups {} and {} both hold an unfinished job '{}'",
+                          format_group(group_by_job.at(job->name)), format_group(cut.group), job->name);
+      }
+    }
+  }
+  return Ok{};
+}
+
+Result<> check_regions_distinct(const wire::CutRootT& root, const std::map<std::string, wire::CutRootT>& other_roots) {
+  ClusterRecord others;
+  for (const auto& [group, other_root] : other_roots) {
+    replace_regions(others, group, other_root.regions);
+  }
+  for (const auto& region : root.regions) {
+    FLOE_RETURN_IF_ERROR(check_region_unclaimed(others, *region));
+  }
+  return Ok{};
 }
 
 void begin_group_restore(ClusterRecord& record, const std::string& group, const wire::RestoreRequestT& request,
                          bool is_power_on) {
   const MutableGroupState state = find_or_add_group(record, group);
-  const CutId cut = request.cut == kNoCut                                  ? state.get_last_cut()
-                    : find_cut_part(record, request.cut, group) != nullptr ? request.cut
-                                                                           : kNoCut;
+  const CutId cut = select_restored_cut(record, group, request);
+  if (std::ranges::count(request.groups, group) > 0) {
+    std::erase_if(record.restore_choices, [&](const auto& choice) { return choice->group == group; });
+    record.restore_choices.push_back(
+        std::make_unique<wire::RestoreChoiceT>(wire::RestoreChoiceT{.group = group, .cut = cut}));
+  }
   const bool is_automatic = !is_power_on && request.ticket.id() == 0 && cut == state.base_cut;
   set_restored_cut(record, group, cut, is_automatic, request);
   state.is_rolling_back = false;
@@ -49,10 +101,10 @@ void begin_group_restore(ClusterRecord& record, const std::string& group, const 
 }  // namespace
 
 wire::RestoreRequestT get_recorded_restore(const ClusterRecord& record) {
-  return {.cut = get_common_base_cut(record),
-          .absent_nodes = record.restore_absent_nodes,
+  return {.absent_nodes = record.restore_absent_nodes,
           .is_paused = record.is_restore_paused,
-          .ticket = wire::OpenRequest{.id = record.restore_request_id}.make_ticket()};
+          .ticket = wire::OpenRequest{.id = record.restore_request_id}.make_ticket(),
+          .keeps_base_cuts = true};
 }
 
 Restore::Restore(const LeaderContext& context, LeaseGranter& leases, Function<Store&()> get_store,
@@ -78,8 +130,8 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
         !context_.monitor.has_restarted(node)) {
       co_return make_error(ErrorCode::kConflict,
                            "node {} has its memory, but the others lost theirs, so run `floe restore`, which discards "
-                           "every write since cut {}",
-                           node, get_last_cut(context_.get_record()));
+                           "every write since {}",
+                           node, describe_last_cuts(context_.get_record()));
     }
   }
   co_await apply_power_on_cut(precondition);
@@ -93,19 +145,17 @@ Future<wire::RestoreReplyT> Restore::run_steps(Duration known_silence, bool is_p
   // Such a node lacks the record, and refuses the requests of the new generation if it answers again.
   const bool is_any_unreachable =
       !context_.monitor.select_unreachable(list_participants(context_.get_record())).empty();
-  const wire::RestoreReplyT reply{.cut = get_newest_base_cut(context_.get_record()),
+  const wire::RestoreReplyT reply{.cut = context_.get_record().restored_cut,
                                   .generation = context_.get_record().generation};
   std::map<std::string, wire::CutRootT> roots;
-  uint64_t page_count = 0;
   for (const wire::StoredCutT& cut : list_base_cuts(context_.get_record())) {
-    Result<wire::CutRootT> loaded = co_await load_cut(cut, page_count).as_result();
+    Result<wire::CutRootT> loaded = co_await load_cut(cut, roots).as_result();
     if (!loaded && is_any_unreachable) {
       co_return make_error(ErrorCode::kUnavailable, "{}", loaded.error().message);
     }
     if (!loaded) {
       co_await fail_for_unreadable_cut(cut, loaded.error());
     }
-    page_count += loaded->page_count;
     roots[cut.group] = *std::move(loaded);
   }
   if (!roots.empty()) {
@@ -173,8 +223,13 @@ Result<> Restore::apply_power_on_cut(Precondition precondition) {
     if (request_.ticket.id() != 0 || report.power_on_cut == kNoCut) {
       continue;
     }
-    if (const auto cut = select_parts_to_restore(context_.get_record(), report.power_on_cut)) {
+    if (const auto cut = select_cut_parts(context_.get_record(), report.power_on_cut)) {
       request_.cut = report.power_on_cut;
+      request_.keeps_base_cuts = false;
+      request_.groups.clear();
+      if (!select_parts_to_restore(context_.get_record(), request_.cut)) {  // The other groups keep their last cuts.
+        std::ranges::transform(*cut, std::back_inserter(request_.groups), &wire::StoredCutT::group);
+      }
     } else if (precondition == Precondition::kNoMemory) {
       // Not kNotFound, after which the leader restores the last cut.
       return Error{ErrorCode::kInvalidArgument, cut.error().message};
@@ -217,8 +272,10 @@ Future<> Restore::begin_generation() {
         if (cut && !is_request_recorded(record, request.ticket.id())) {
           FLOE_RETURN_IF_ERROR(add_loaded_cut(record, *cut));
         }
-        if (request.cut != kNoCut) {
-          FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
+        FLOE_RETURN_IF_ERROR(check_group_selection(record, request));
+        // The other groups may have new writes.
+        if (!request.groups.empty() && request.ticket.id() != 0 && record.mode != wire::Mode::kRestoring) {
+          return make_overtaken_error("another restore completed");
         }
         upgrade_disk_states(record);
         const bool is_power_on = std::ranges::none_of(record.members, [&](const auto& member) {
@@ -226,6 +283,9 @@ Future<> Restore::begin_generation() {
         });
         for (const std::string& group : list_groups(record)) {
           begin_group_restore(record, group, request, is_power_on);
+        }
+        if (!request.groups.empty()) {
+          FLOE_RETURN_IF_ERROR(check_job_names_distinct(record));
         }
         for (const auto& member : record.members) {
           if (member->state == wire::MemberState::kDetached) {
@@ -247,9 +307,8 @@ Future<> Restore::begin_generation() {
         }
         ++record.generation;
         record.epoch += kEpochGap;
-        record.mode = wire::Mode::kRestoring;
-
         record_restore_request(record, request);
+        record.mode = wire::Mode::kRestoring;
         record.preparing_cut = kNoCut;
         record.directory_epoch = 0;
         record.is_alarmed = record.is_reassigning = false;
@@ -283,7 +342,8 @@ std::vector<NodeId> Restore::list_lost_disks() const {
   });
 }
 
-Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut, uint64_t previous_page_count) {
+Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut,
+                                         const std::map<std::string, wire::CutRootT>& other_roots) {
   // Pages load on demand, so their absence must be ruled out now.
   progress_ = fmt::format("checking cut {}", cut.id);
   const std::vector<NodeId> lost_disks = list_lost_disks();
@@ -296,6 +356,9 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut, uint64_t previous
 
   progress_ = fmt::format("loading cut {}", cut.id);
   wire::CutRootT root = co_await read_cut_root(get_store_(), *cut.root);
+  if (!context_.get_record().restore_choices.empty()) {
+    co_await check_regions_distinct(root, other_roots);
+  }
   std::map<NodeId, wire::LoadManifestsRequestT> requests;
   assign_manifests(root, list_participants(context_.get_record()), requests);
   for (auto& [node, request] : requests) {
@@ -306,6 +369,10 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut, uint64_t previous
   const wire::CheckOwnershipRequestT check;
   const auto summaries = co_await context_.gather_supervised<wire::OwnershipSummaryT>(check);
   const uint64_t page_count = co_await check_single_ownership(summaries);
+  uint64_t previous_page_count = 0;
+  for (const auto& [group, other_root] : other_roots) {
+    previous_page_count += other_root.page_count;
+  }
   if (page_count != previous_page_count + root.page_count) {
     co_return make_error(ErrorCode::kDataLoss, "{} pages have an owner, but the cut has {}",
                          page_count - previous_page_count, root.page_count);
@@ -317,8 +384,10 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut, uint64_t previous
 Future<> Restore::check_other_cuts() {
   const ClusterRecord record = context_.get_record();
   const std::vector<NodeId> lost_disks = list_lost_disks();
-  if (request_.ticket.id() != 0 || get_newest_base_cut(record) != get_last_cut(record) ||
-      subtract_nodes(lost_disks, request_.absent_nodes).empty() ||
+  const bool has_older_cut = std::ranges::any_of(list_groups(record), [&](const std::string& group) {
+    return get_group(record, group).base_cut != get_group(record, group).get_last_cut();
+  });
+  if (request_.ticket.id() != 0 || has_older_cut || subtract_nodes(lost_disks, request_.absent_nodes).empty() ||
       predict_redundancy(*record.placement, lost_disks) >= 0) {
     co_return Ok{};
   }
@@ -326,8 +395,8 @@ Future<> Restore::check_other_cuts() {
     const wire::VerifyReplyT verdict = co_await verify_cut(*this, context_, get_store_(), *cut, VerifyDepth::kIndexes);
     if (!verdict.is_restorable) {
       co_return make_error(ErrorCode::kDataLoss,
-                           "the retained cut {} would be lost: {}; mount the disks, or restore cut {}, which is whole",
-                           cut->id, describe_unreadable_cut(verdict, lost_disks), get_last_cut(record));
+                           "the retained cut {} would be lost: {}; mount the disks, or restore {}, which is whole",
+                           cut->id, describe_unreadable_cut(verdict, lost_disks), describe_last_cuts(record));
     }
   }
   co_return Ok{};
@@ -411,6 +480,7 @@ Future<> Restore::commit(std::map<std::string, wire::CutRootT> roots) {
       replace_regions(record, group, roots[group].regions);
       find_or_add_group(record, group).previous_base_cut = kNoCut;
     }
+    record.restore_choices.clear();
     add_unrecorded_jobs(record, roots[kDefaultGroup].format_version);
     record.mode = wire::Mode::kRunning;
     if (is_outage) {  // The freeze could interrupt a step, so none begins.

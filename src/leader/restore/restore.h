@@ -52,8 +52,8 @@ class Restore : public AsyncScope {
   /// The time until no client of a lost node can access the previous generation.
   Duration get_remaining_lease_time(bool is_power_on) const;
   std::vector<NodeId> list_lost_disks() const;
-  /// Adds `cut` to the space, which has `previous_page_count` pages of other groups.
-  Future<wire::CutRootT> load_cut(wire::StoredCutT cut, uint64_t previous_page_count);
+  /// Adds `cut` to the space, which has `other_roots`, by group. They must outlive the call.
+  Future<wire::CutRootT> load_cut(wire::StoredCutT cut, const std::map<std::string, wire::CutRootT>& other_roots);
   /// Fails with kDataLoss if no operator has requested this restore, and a retained cut needs one of the lost disks.
   Future<> check_other_cuts();
   /// Attaches the dropped nodes that answer with a disk whose fragments have not been rebuilt, and returns them.

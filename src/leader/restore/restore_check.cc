@@ -5,6 +5,7 @@
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/cuts/retention.h"
+#include "leader/restore/group_rollback.h"
 #include "store/placement.h"
 #include "wire/store.fbs.h"
 
@@ -29,7 +30,10 @@ Future<> wait_for_holders(std::vector<Future<>> calls) {
 
 Result<> check_restore_arguments(const ClusterRecord& record, const wire::RestoreRequestT& request,
                                  const NodeOptions& leader) {
-  FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
+  FLOE_RETURN_IF_ERROR(check_group_selection(record, request));
+  if (request.groups.empty()) {
+    FLOE_RETURN_IF_ERROR(select_parts_to_restore(record, request.cut));
+  }
   for (const NodeId node : request.absent_nodes) {
     // A formation may wait for a seed that has never been a member.
     if (find_member(record, node) == nullptr && std::ranges::count(leader.seeds, node, &NodeAddress::id) == 0) {
@@ -41,6 +45,12 @@ Result<> check_restore_arguments(const ClusterRecord& record, const wire::Restor
     }
   }
   return Ok{};
+}
+
+Result<wire::RestoreReplyT> make_dry_run_reply(const ClusterRecord& record, CutId cut) {
+  const Result<std::vector<wire::StoredCutT>> parts = select_parts_to_restore(record, cut);
+  FLOE_RETURN_IF_ERROR(parts);
+  return wire::RestoreReplyT{.cut = parts->back().id};
 }
 
 Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeId>& silent_nodes) {
@@ -83,8 +93,8 @@ Future<> check_restorable(AsyncScope& scope, const LeaderContext& context, Store
     co_return make_error(ErrorCode::kUnavailable, "{} joined during the check of cut {}", describe_nodes(nodes),
                          cut.id);
   }
-  const GroupScope groups = context.get_record().groups.empty() ? GroupScope() : GroupScope{cut.group};
-  co_await select_cut_parts(context.get_record(), cut.id, groups);  // It may have expired and been swept meanwhile.
+  co_await check_part_retained(context.get_record(), cut.id,
+                               cut.group);  // It may have expired and been swept meanwhile.
   co_return co_await report_unreadable_cut(scope, context, store, cut, describe_unreadable_cut(verdict, lost_disks),
                                            lost_disks);
 }
@@ -100,8 +110,7 @@ Future<> check_parts_restorable(AsyncScope& scope, const LeaderContext& context,
 
 Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& /*scope*/, const LeaderContext& context,
                                                    wire::RestoreRequestT request) {
-  co_await select_parts_to_restore(context.get_record(), request.cut);
-  const CutId cut = request.cut == kNoCut ? get_last_cut(context.get_record()) : request.cut;
+  const wire::RestoreReplyT reply = co_await make_dry_run_reply(context.get_record(), request.cut);
   std::vector<NodeId> nodes = subtract_nodes(list_participants(context.get_record()), request.absent_nodes);
   std::erase_if(
       nodes, [&](NodeId node) { return !context.monitor.is_answering(node) || context.monitor.has_restarted(node); });
@@ -112,7 +121,7 @@ Future<wire::RestoreReplyT> delegate_restore_check(AsyncScope& /*scope*/, const 
     co_await context.broadcaster.supervise(nodes, context.options.node_timeout,
                                            context.broadcaster.gather(nodes, check, kForever));
   }
-  co_return wire::RestoreReplyT{.cut = cut};
+  co_return reply;
 }
 
 Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderContext& context, Store& store,
@@ -134,7 +143,7 @@ Future<wire::RestoreReplyT> validate_restore(AsyncScope& scope, const LeaderCont
   if (request.cut != kNoCut || !result.has_error(ErrorCode::kNotFound)) {
     co_await result;
   }
-  co_return wire::RestoreReplyT{.cut = request.cut == kNoCut ? get_last_cut(context.get_record()) : request.cut};
+  co_return make_dry_run_reply(context.get_record(), request.cut);
 }
 
 Future<std::vector<NodeId>> find_former_holders(AsyncScope& /*scope*/, const LeaderContext& context,
@@ -183,16 +192,24 @@ std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std
 
 Future<> report_unreadable_cut(AsyncScope& scope, const LeaderContext& context, Store& store, wire::StoredCutT cut,
                                std::string cause, std::vector<NodeId> absent_nodes) {
-  std::string advice = "no older cut is whole";
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the record may be replaced during a co_await.
   const ClusterRecord record = context.get_record();
+  const auto advise_command = [&](const std::string& selection) {
+    return record.groups.empty()
+               ? ""
+               : fmt::format(": `floe restore {0} {1}`, or `floe up {0} {1}` if the nodes are stopped", selection,
+                             format_group_options({cut.group}));
+  };
+  std::string advice = "no older cut is whole";
+  advice += record.groups.empty() ? "" : "; to give that group up and keep the others" + advise_command("--empty");
   const std::set<CutId> history = list_cut_history(record, cut.id, cut.group);
   for (const auto& older : std::views::reverse(record.cuts)) {
     if (older->id < cut.id && older->group == cut.group && history.contains(older->id)) {
       const Result<wire::VerifyReplyT> verdict =
           co_await verify_cut(scope, context, store, *older, VerifyDepth::kChecksums, absent_nodes).as_result();
       if (verdict && verdict->is_restorable) {
-        advice = fmt::format("the older cut {} is whole", older->id);
+        advice =
+            fmt::format("the older cut {} is whole{}", older->id, advise_command(fmt::format("--cut {}", older->id)));
         break;
       }
     }

@@ -8,6 +8,8 @@ namespace floe {
 /// Fails unless `record` has the cut and the absent nodes of `request`, and `leader` is not one of those.
 Result<> check_restore_arguments(const ClusterRecord& record, const wire::RestoreRequestT& request,
                                  const NodeOptions& leader);
+/// Names the newest cut that a restore of all groups to `cut` would load.
+Result<wire::RestoreReplyT> make_dry_run_reply(const ClusterRecord& record, CutId cut);
 /// Fails with kConflict if a restore would wait for `silent_nodes`, which the operator has not declared absent.
 Result<> check_silent_count(const ClusterRecord& record, const std::vector<NodeId>& silent_nodes);
 
