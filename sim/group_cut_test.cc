@@ -35,6 +35,11 @@ class GroupCutTest : public ScriptedCluster {
     }));
     run_for(1s);  // For the publication of the record.
   }
+  uint64_t read_exported_word(const Connection& connection) {
+    const wire::ReadExportRequestT read{.size = kPageSize};
+    const auto image = wait_for(cluster->call<wire::WithPayload<wire::AcknowledgementT>>(connection, read));
+    return *reinterpret_cast<const uint64_t*>(image.payload.data());
+  }
   double get_unsaved_seconds() {
     run_for(2s);  // For the nodes' reports.
     return call<wire::StatusReplyT>(wire::StatusRequestT()).power->unsaved_seconds;
@@ -179,9 +184,37 @@ TEST_F(GroupCutTest, ExportOfARegionThatIsReplacedBeforeItsStopPointStartsAgain)
   run_for(10ms);
   wait_for(cluster_operator->restore({.groups = {"a"}}));
   wait_for(std::move(opening));
-  const wire::ReadExportRequestT read{.size = kPageSize};
-  const auto image = wait_for(cluster->call<wire::WithPayload<wire::AcknowledgementT>>(connection, read));
-  EXPECT_EQ(*reinterpret_cast<const uint64_t*>(image.payload.data()), 1);
+  EXPECT_EQ(read_exported_word(connection), 1);
+  EXPECT_EQ(get_probe_count("control.export_region_replaced"), 1);
+}
+
+// W960
+TEST_F(GroupCutTest, ExportOfARegionThatIsCreatedAgainBeforeItsStopPointStartsAgain) {
+  start_cluster();
+  create_region("a");
+  create_region("b");
+  store_word(kNode2, "a", 0, 1);
+  for (PageIndex page = 0; page < 16; ++page) {
+    store_word(kNode3, "b", page, 1);
+  }
+  cluster->get_machine(kNode3).network.set_rate(50'000);
+  const Connection client = wait_for(cluster->attach(kNode1, "a"));
+  set_sync_latency(1s);
+  Future<> deletion = cluster->call(client, wire::DeleteRegionRequestT{.name = "a"});
+  run_for(10ms);
+  Future<wire::CutReplyT> checkpoint = cluster_operator->save_cut({.groups = {"b"}});
+  ASSERT_TRUE(wait_until([&] { return cluster->get_record().preparing_cut != kNoCut; }));
+  run_for(200ms);
+  ASSERT_NE(find_region(cluster->get_record().regions, "a"), nullptr);
+  const Connection connection = cluster->connect(kNode1);
+  auto opening = cluster->call<wire::OpenExportReplyT>(connection, wire::OpenExportRequestT{.region = "a"});
+  set_sync_latency(1ms);
+  wait_for(std::move(deletion));
+  create_region("a");
+  store_word(kNode2, "a", 0, 2);
+  ASSERT_FALSE(checkpoint.is_ready());
+  wait_for(std::move(opening));
+  EXPECT_EQ(read_exported_word(connection), 2);
   EXPECT_EQ(get_probe_count("control.export_region_replaced"), 1);
 }
 
