@@ -11,9 +11,11 @@ the job ran on for good.
 an unreleased proxy fails the job, or after the signal the save. The relay hides a rank's exit, so ranks that save without `MPI_Finalize` leave their
 launcher healthy. `MPI_Abort(0)` fails the job too, which keeps its restart cut.
 
-**Rejected.** Watching only the proxy is a race with the launcher.
+A rank of Open MPI exits in `MPI_Abort`, perhaps with the status of a signal save. The preloaded library intercepts `PMIx_Abort` and leaves a marker.
 
-**Cost.** A thread for each agent of MPICH. A rank of Open MPI exits in `MPI_Abort`, and only its proxy's end tells that from a signal save with
-status 0, so such a save takes at least 100 ms and then checks the proxies again. A slower launcher is not noticed.
+**Rejected.** Watching only the proxy is a race with the launcher. Waiting 100 ms for its end was enough for Open MPI 4.1.4, and not for 5.0.11.
+
+**Cost.** A thread for each agent of MPICH. For an Open MPI whose PMIx is no shared library, that wait is the only check, so each signal save takes at
+least 100 ms.
 
 **Test.** tests/mpi/test_mpi_ranks.py: `test_abort_fails_the_job` and `test_save_in_which_a_rank_aborts_never_counts`.

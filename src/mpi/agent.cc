@@ -404,7 +404,7 @@ Result<> Agent::store_save(const AgentGroup& group) {
     release_rank(Ok{});
     save_result_.reset();
   }
-  // A rank of Open MPI exits in MPI_Abort, perhaps with the status of a save, before mpirun has ended the proxies.
+  // Where the preloaded library cannot see an abort, as in a static program, only the end of the proxies shows it.
   const auto find_late_failure = [&]() -> std::string {
     if (options_.save_signal == 0) {
       return "";

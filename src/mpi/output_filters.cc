@@ -10,7 +10,7 @@
 
 #include "ipc/process_tree.h"
 #include "ipc/rank_control.h"
-#include "mpi/line_filters.h"
+#include "mpi/preload.h"
 #include "mpi/process_files.h"
 
 namespace floe::mpi {

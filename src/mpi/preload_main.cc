@@ -4,6 +4,8 @@
 // since a seccomp filter cannot tell a socket from a file. It does not wait for sendmsg.
 //
 // A filter of the rank's output must hold no line at a save, since it may be killed afterwards.
+//
+// A rank of Open MPI exits in MPI_Abort, perhaps with the status of a save, and mpirun may react much later.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -14,9 +16,10 @@
 #include <cerrno>
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 
-#include "mpi/line_filters.h"
+#include "mpi/preload.h"
 
 namespace {
 
@@ -52,4 +55,17 @@ extern "C" [[gnu::visibility("default")]] ssize_t writev(int descriptor, const i
     next_writev = reinterpret_cast<WriteFunction>(::dlsym(RTLD_NEXT, "writev"));
   }
   return next_writev.load()(descriptor, segments, segment_count);
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming): PMIx fixes the name.
+extern "C" [[gnu::visibility("default")]] int PMIx_Abort(int status, const char* message, void* processes,
+                                                         size_t count) {
+  if (const char* path = std::getenv(floe::mpi::kAbortMarkerVariable)) {
+    ::mknod(path, S_IFREG | S_IRUSR, 0);
+  }
+  // RTLD_NEXT omits a library that was loaded with RTLD_LOCAL, as by Python.
+  void* library = ::dlopen("libpmix.so.2", RTLD_LAZY | RTLD_NOLOAD);
+  void* function = ::dlsym(library != nullptr ? library : RTLD_NEXT, "PMIx_Abort");
+  return function == nullptr ? -1
+                             : reinterpret_cast<decltype(&PMIx_Abort)>(function)(status, message, processes, count);
 }

@@ -9,6 +9,7 @@
 #include "base/system_error.h"
 #include "ipc/unix_socket.h"
 #include "mpi/launch.h"
+#include "mpi/preload.h"
 #include "wire/codec.h"
 #include "wire/mpi.fbs.h"
 
@@ -99,6 +100,7 @@ Result<> RankProcess::create_directory(const std::filesystem::path& directory, V
   environment_.merge(variables);
   environment_[ipc::kRestartDirectoryVariable] = restart_directory_;
   environment_[ipc::kRankControlVariable] = directory / "control";
+  environment_[kAbortMarkerVariable] = abort_marker_ = directory / "aborted";
   return Ok{};
 }
 
@@ -148,9 +150,13 @@ void RankProcess::release_proxy() {
   proxy_.reset();
 }
 
+bool RankProcess::has_aborted() {
+  return relay_ ? relay_->has_rank_aborted() : ::access(abort_marker_.c_str(), F_OK) == 0;
+}
+
 std::string RankProcess::find_launcher_failure() {
   if (has_aborted()) {
-    return "called MPI_Abort";
+    return "called MPI_Abort, or had a fatal error in MPI";
   }
   pollfd proxy{.fd = proxy_.get(), .events = POLLRDHUP};
   return process_ && ::poll(&proxy, 1, 0) > 0 ? "was ended by mpirun, as after an MPI_Abort" : "";

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import get_program
+from harness import get_program, wait_until
 from harness.cluster import LocalCluster
 from harness.mpi import CHECKOUT, MPI_ENVIRONMENT, select_implementation
 from harness.namespaces import NamespacedMachines
@@ -95,3 +95,15 @@ def test_signal_save_merges_the_shared_files_of_all_machines(cluster, model):
         steps.append(model.wait_for_start(count))
     assert steps == sorted(set(steps))
     model.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="H943: a suspended rank keeps the locks that it has taken")
+def test_job_that_locks_a_file_survives_a_partition(cluster, model):
+    code = "import fcntl; lock = open('.cache/lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    model.start(code, "--on=3", rank_count=1)
+    model.wait_for_start(1)
+    cluster.run("checkpoint")
+    subprocess.run([*cluster.machines.bridge_prefix, "ip", "link", "set", "port3", "down"], check=True)
+    wait_until(lambda: cluster.get_status()["generation"] > 1, "the automatic rollback")
+    (model.directory / "stop").touch()
+    cluster.run("wait", "model")
