@@ -36,6 +36,8 @@ that shows it before its first record, so the binding asks each unit.
 
 ## Flush first, and replace only with evidence
 
+Since replaced: [a checkpoint now ends no process](checkpoints-without-restarts.md).
+
 The design above made a checkpoint without a fault change files ([L400](bugs/L400-checkpoint-changes-files.md)). With a start of 5 s, an open log and a checkpoint
 every 3 s, a task also made 102 steps in 30 s instead of 484. And a cut inside a restartable step paused jobs that 36616be had resumed.
 

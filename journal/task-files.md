@@ -42,27 +42,12 @@ Not done: the predicted freeze time does not include the files' dirty bytes.
 
 The manual gives the rules. These details were moved from it, and still hold.
 
-### Evidence that a new process continues the files
-
-**A checkpoint ends a process only with evidence that the next one continues its files.** The program must have opened each without erasing it, and
-its start must have renamed or deleted no file, and appended no text to one that has contents. If the start has created a file, or a wrapper script runs the program, Floe
-tests that by starting the task twice. Without evidence, or if the [program](../docs/jobs.md#program-files) has changed, the checkpoint keeps the process.
-
-A freeze, a move and a restore need no evidence, and their new process may erase what earlier steps wrote:
-
-| The new process | Floe |
-|---|---|
-| Truncates a write-only file at its start, as `model > log` does | Continues the file, without repeating its unchanged first lines. |
-| Recreates or replaces any other file that a step has written | First copies it to `FILE.floe-N`, and names it. |
-| Deletes another file at its start | Names it. |
-
 ### Recreated files
 
-A *snapshot* is neither copied nor named. It is a file that no step has extended, and that one process has written in one step and replaced in a later one,
+A *snapshot* is kept in the job's directory, and is not named. It is a file that no step has extended, and that one process has written in one step and replaced in a later one,
 such as a restart file. Before its first replacement it looks like a log with one record, so a new process copies and names it then.
 
-- A file that one step has written is only named if the new process deletes it before it creates another, or if it exceeds 16 MiB and `FILE.floe-1` exists.
-- A process that has loaded libnetcdf may also replace such a file once it has opened it for reading, as it must to continue a diskless dataset.
+- A job that has had a diskless dataset may also replace such a file once it has opened it for reading, as it must to continue that dataset.
 - A step's deletion is not named unless the process then creates that path.
 - A job's record holds about 2,000 paths. Beyond them, every file that has changed since an hour before the job's submission counts as written by a step.
 - The steps of an MPI rank are its calls of `floe_should_save`. With `--save-signal`, each open of a file counts as a step.
@@ -72,7 +57,7 @@ such as a restart file. Before its first replacement it looks like a log with on
 A cut names an open file in `unsynced_files`, and a restore of it in `untruncated_files`, in these cases:
 
 - The cut is inside a step of a `--restartable` job, whose records may repeat.
-- The file needed the exit, but a checkpoint kept the process, a freeze could not wait, or the process died of a signal or failed with a `.gz` file open.
+- The file needed the exit, but the cut was a checkpoint, a freeze could not wait, or the process died of a signal or failed with a `.gz` file open.
   libfloe kills a stopped process whose write finds the disk full or damaged, since Fortran and C++ ignore that error at exit.
 
 In that cut the job is `paused` if a library is likely to have held records. Restore an earlier cut, or accept the file with `floe resume`.

@@ -367,7 +367,7 @@ contains
     type(step_call), target :: state
     integer(c_int) :: result
     state%step => step
-    call report_rewound_units()
+    call seek_continued_units()
     call c_set_file_flusher(c_funloc(flush_file))
     result = c_run_task(client%handle, c_funloc(run_step), c_loc(state))
     if (present(is_done)) is_done = result == FLOE_OK
@@ -728,25 +728,29 @@ contains
     call state%callback(task)
   end subroutine
 
-  ! A new process would erase the file of a sequential unit that is not positioned at its end, so a checkpoint must keep
-  ! this one. The node observes the call with the invalid length, which has no other effect.
-  subroutine report_rewound_units()
+  ! The node continues a file to which the steps of earlier processes have appended. It answers the call with the
+  ! invalid length -2 by the offset of that file's end. A stream unit counts its position apart from that of its file.
+  subroutine seek_continued_units()
     interface
-      integer(c_int) function c_truncate_file(descriptor, length) bind(c, name='ftruncate')
+      integer(c_long) function c_truncate_file(descriptor, length) bind(c, name='ftruncate')
         import :: c_int, c_long
         integer(c_int), value :: descriptor
         integer(c_long), value :: length
       end function
     end interface
     integer(c_int), parameter :: max_descriptor = 255
-    character(len=32) :: path, position, access, writability
-    integer(c_int) :: descriptor, status
+    character(len=32) :: path, form, access, writability
+    integer(c_int) :: descriptor
+    integer(c_long) :: offset
+    integer :: unit, status
     do descriptor = 3, max_descriptor
       write (path, '(a,i0)') '/proc/self/fd/', descriptor
-      inquire (file=path, position=position, access=access, write=writability, iostat=status)
-      if (status == 0 .and. access == 'SEQUENTIAL' .and. writability == 'YES' .and. position /= 'APPEND') then
-        status = c_truncate_file(descriptor, -1_c_long)
-      end if
+      inquire (file=path, number=unit, form=form, access=access, write=writability, iostat=status)
+      if (status /= 0 .or. access /= 'STREAM' .or. writability /= 'YES') cycle
+      if (flush_file(descriptor) == 0) cycle
+      offset = c_truncate_file(descriptor, -2_c_long)
+      if (offset > 0 .and. form == 'FORMATTED') write (unit, '(a)', pos=offset + 1, advance='no', iostat=status) ''
+      if (offset > 0 .and. form /= 'FORMATTED') write (unit, pos=offset + 1, iostat=status)
     end do
   end subroutine
 

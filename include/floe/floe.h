@@ -154,6 +154,11 @@ void floe_fail_cut_callback(const floe_task* task);
 typedef int (*floe_file_flusher)(int descriptor);
 void floe_set_file_flusher(floe_file_flusher flusher);
 void floe_set_flushed_descriptors(const int* descriptors, size_t count);
+/* The same for a file whose library the binding may not know, so that a freeze still ends the process. Unless
+   is_for_cut is nonzero, flusher writes no byte that the program would not. A negative result vetoes libfloe's own
+   flush of the file. */
+typedef int (*floe_library_flusher)(int descriptor, int is_for_cut);
+void floe_set_library_flusher(floe_library_flusher flusher);
 /* For bindings whose callbacks can end without a return value: a floe_step_function whose user_data is a
    floe_step_procedure. The step fails unless that procedure stores another result. */
 typedef void (*floe_step_procedure)(const floe_task* task, floe_step_result* result);

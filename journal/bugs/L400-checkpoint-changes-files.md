@@ -11,8 +11,8 @@ A cut inside a restartable step lacked the NetCDF records of earlier steps, and 
 **Fix.** libfloe flushes the files whose library it knows. A checkpoint replaces a process only for any other file, and only with evidence
 that the next process continues all of them ([the options](../closing-and-undoing-files.md#flush-first-and-replace-only-with-evidence)).
 
-**Limit.** The evidence is what the node can observe. Text that a program writes into a compressed stream at its start or exit is repeated.
-A freeze replaces a process without evidence, since the power may be cut.
+**Final fix.** Text that a program wrote into a compressed stream at its start or exit still repeated. A checkpoint now
+[ends no process](../checkpoints-without-restarts.md) that has written a file, but for [one kind of pipeline](W910-exit-text-in-compressed-pipeline.md).
 
 **Tests.** tests/bindings/test_replaced_processes.py, `test_checkpoints_erase_no_file_that_a_program_recreates` and
 `test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records`.

@@ -13,3 +13,6 @@ rotated it, or emptied the output directory. One created its log in the first st
 
 **Second fix.** A file that a step created and closed was still erased silently: after 64 others, or with at most one reopen. Now every file that a step
 writes counts, unless the job has shown that it is a [snapshot](../task-files.md#recreated-files).
+
+**Later.** Any process with libnetcdf could still read and then replace a file unnamed. Now only a job that has had a diskless dataset can, and the bytes are kept even then
+(`test_file_that_a_process_with_libnetcdf_reads_and_replaces_is_named`).

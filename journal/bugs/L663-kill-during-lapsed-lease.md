@@ -1,9 +1,11 @@
-# L663: A process is killed while its last write waits for a lease
+# L663: A process was killed while its last write waited for a lease
 
-State: open
+State: fixed
 
-- **Found by:** Seed 7002516 at 81981bc8. It has no scripted test, and was not tried on real processes.
-- **What happened:** Two controllers rebooted while a freeze ended a process to close its file. The node killed the process 1.3 s before the leases were renewed, with one record
-  still buffered. The cut named the file, but the job was not paused.
-- **Probable cause:** `LocalTask::start_kill_timer` counts the wait for the lease as the process's 10 s of idle time.
-- **Proposed fix:** Stop that timer while the lease is invalid, and pause the job if the file is unflushed.
+**Found by** seed 7002516 at 81981bc8. Two controllers rebooted while a freeze ended a process to close its file. The node killed the process with a record still buffered. The cut named the file, but the job was not paused.
+
+**Cause.** `LocalTask::start_kill_timer` counted the wait for the lease as idle time, and the kill only named the file.
+
+**Fix.** The timer starts again while the node has no lease. A process that dies with an unflushed file pauses its job.
+
+**Tests.** sim/file_closing_test.cc.

@@ -26,7 +26,7 @@ class Participant : public AsyncScope, private JobCluster {
   Generation get_generation() const { return generation_; }
   /// False until the generation has been restored.
   bool is_serving() const { return directive_.sequence != 0; }
-  bool has_lease() const { return mapping_.has_lease(); }
+  bool has_lease() const override { return mapping_.has_lease(); }
   const wire::DirectiveT& get_directive() const { return directive_; }
   Store& get_store() { return store_; }
   StripeCache& get_cache() { return cache_; }

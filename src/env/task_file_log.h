@@ -28,12 +28,26 @@ inline bool has_compressed_suffix(std::string_view path) {
                              [&](const char* suffix) { return path.ends_with(suffix); });
 }
 
+/// Whether `bytes` begin a file of gzip, bzip2, xz or zstd. Each format lets another member follow the last.
+inline bool has_compressed_signature(std::string_view bytes) {
+  return std::ranges::any_of(std::array{"\x1f\x8b", "BZh", "\xfd\x37zX", "\x28\xb5\x2f\xfd"},
+                             [&](const char* signature) { return bytes.starts_with(signature); });
+}
+
 /// A *file key* is the path of a file and one of these suffixes. See StepOutputTracker. Beyond about kMaxFileKeyCount
 /// keys, a job stores only the suffix, which stands for every file that has changed since the job was submitted.
 inline constexpr const char* kExtendedFileSuffix = "/";
 inline constexpr const char* kWrittenFileSuffix = "//";
 inline constexpr const char* kReplacedFileSuffix = "///";
+inline constexpr const char* kRewrittenFileSuffix = "////";
 inline constexpr size_t kMaxFileKeyCount = 2048;
+/// One of these and the path are the key of a file that a start has opened. See StreamContinuation.
+inline constexpr const char* kStreamKeyPrefix = "stream:";
+inline constexpr const char* kIrregularKeyPrefix = "irregular:";
+/// The job's steps have run under a release that reports kRewrittenFileSuffix.
+inline constexpr const char* kRewriteTrackingKey = "rewrites";
+/// A task has had a NetCDF dataset without a descriptor.
+inline constexpr const char* kHiddenDatasetKey = "hidden dataset";
 
 enum class FileEventKind : uint8_t {
   /// The task may buffer data for a file. It has no path, and is reported once for each process.
@@ -49,7 +63,9 @@ enum class FileEventKind : uint8_t {
   /// The task has loaded code. The path is "SHA256 PATH".
   kCodeLoaded,
   /// A write below this path was refused, since it is one of the job's `mounts` but is not mounted here.
-  kMountMissing
+  kMountMissing,
+  /// A call waits, because the bytes that it would destroy cannot be kept. The path is the cause.
+  kCallRefused
 };
 
 struct FileEvent {
@@ -63,18 +79,12 @@ struct OpenFiles {
   std::vector<std::string> paths;
   /// The others.
   std::vector<std::string> flushed_paths;
-  /// The files, open or not, that the process has created before its first step.
-  std::vector<std::string> created_paths;
-  /// Increases when it opens a file for writing, or appends text, before its first step.
-  uint64_t start_change_count = 0;
-  /// There is no evidence that a new process of the task would continue its files.
+  /// Those that are mapped for writing, which are in neither list.
+  std::vector<std::string> mapped_paths;
+  /// A new process of the task may change its files, so a checkpoint keeps this one.
   bool is_restart_destructive = false;
-  /// Only a second process can show whether it would. That one must start before a step has written a record.
-  bool needs_trial = false;
-  /// A library is likely to hold records of finished steps for one of `paths` that a new process would not erase.
+  /// A library is likely to hold records of finished steps for one of `paths`.
   bool may_have_buffers = false;
-  /// A new process would erase all of `paths`.
-  bool are_all_recreated = false;
 };
 
 /// A mount of one of a job's hosts.
@@ -90,10 +100,6 @@ struct FileObservation {
   FileVersion version = 0;
   /// An earlier process of the task has called floe_run_task.
   bool is_resumed = false;
-  /// The previous process was ended before its first step, because of `OpenFiles::needs_trial`.
-  bool follows_trial = false;
-  /// The `created_paths` of that process.
-  std::vector<std::string> trial_paths;
   /// The `hash_bytes` of the path of each of the job's kContinuable events, in ascending order.
   std::vector<uint64_t> continued_files;
   std::vector<JobMount> mounts;
@@ -101,6 +107,7 @@ struct FileObservation {
   bool allows_setuid = false;
   /// If not 0, it replaces the job's id in the UndoLogLocation.
   uint64_t undo_log_id = 0;
+  /// 0 if a release without file keys has started the job.
   int64_t submission_unix_seconds = 0;
   /// The process runs an MPI rank that calls floe_should_save.
   bool has_rank_steps = false;

@@ -124,6 +124,8 @@ class TaskProcess {
   virtual void set_file_version(FileVersion version) = 0;
   /// Call it once the process has called floe_run_task.
   virtual void mark_started() = 0;
+  /// Call it once the process has flushed its streams and is told to exit.
+  virtual void mark_stopped() {}
   /// Any thread may call `read_step_index`, until it is replaced or this object is destroyed.
   virtual void set_step_reader(std::function<uint64_t()> read_step_index) = 0;
   /// Returns the events since the last call. Called at every step, so it must be cheap.

@@ -10,6 +10,12 @@ namespace floe::ipc {
 
 inline constexpr uint32_t kUnobservedCallKey = 0xf10ef11e;
 
+// libfloe addresses the observer through `ftruncate` with an invalid length, which has no other effect.
+/// The call returns the offset at which the node continues the descriptor's file, if only the process can seek there.
+inline constexpr long kContinuationQueryLength = -2;
+/// The program is about to run again after a flush, so the node logs the files that it can change through mappings.
+inline constexpr long kResumptionNoticeLength = -3;
+
 /// Returns the sixth argument that exempts a call. It depends on the first two, so that a value that stays in the
 /// register exempts no other call.
 constexpr long make_unobserved_marker(long first_argument, long second_argument) {

@@ -52,6 +52,8 @@ class JobCluster {
   /// Whether this node may begin its part in a hand-over.
   virtual bool may_move_jobs() const { return true; }
   virtual bool is_suspend_imminent() const { return false; }
+  /// Without a lease, this node's tasks are suspended and their file calls wait.
+  virtual bool has_lease() const { return true; }
   /// The nodes that may be given tasks, in ascending order: active, and not leaving.
   virtual std::vector<NodeId> get_task_hosts() const = 0;
   /// The task hosts that get tasks without being named.

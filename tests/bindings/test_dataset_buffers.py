@@ -11,6 +11,9 @@ dataset = netCDF4.Dataset("history.nc", "w", format="{}")
 steps = dataset.createVariable("steps", "i4", [dataset.createDimension("time").name], zlib=True)
 """
 SLEEPING_THREAD = "threading.Thread(target=time.sleep, args=[1000], daemon=True).start()\n"
+BUSY_THREAD = """import hashlib
+threading.Thread(target=hashlib.pbkdf2_hmac, args=("sha256", b"", b"", 2**31 - 1), daemon=True).start()
+"""
 CLOSE_AT_LAST_STEP = """
 if task.step_index == 50:
     finish_dataset()
@@ -229,10 +232,11 @@ OPEN_DATASET = "import netCDF4, threading; log = netCDF4.Dataset('log', 'a')\n"
 
 @pytest.mark.parametrize("setup, statement, expected_state", [
     (OPEN_DATASET, "log.createGroup(record)", "running"),
-    (OPEN_DATASET + SLEEPING_THREAD, "log.createGroup(record)", "paused"),
+    (OPEN_DATASET + SLEEPING_THREAD, "log.createGroup(record)", "running"),
+    (OPEN_DATASET + BUSY_THREAD, "log.createGroup(record)", "paused"),
     ("import gzip; log = gzip.open('log.gz', 'at')", "print(record, file=log)", "paused"),
     ("log = open('log', 'a')", "print(record, file=log)", "running"),
-], ids=["netcdf", "netcdf_beside_thread", "gzip", "flushed"])
+], ids=["netcdf", "netcdf_beside_thread", "netcdf_beside_busy_thread", "gzip", "flushed"])
 def test_job_pauses_if_a_cut_inside_its_step_may_lack_earlier_records(cluster, jobs, setup, statement, expected_state):
     cluster.create(1, deadline="15s")
     if "netCDF4" in setup:

@@ -50,37 +50,35 @@ def list_records(jobs):
     return [int(word) for word in (jobs.directory / "log").read_text().split()]
 
 
-@pytest.mark.parametrize("setup, step, is_replaced", [
-    ("", APPEND_RECORD, False), ("log = open('log', 'a')", "", False), (OPEN_GZIP_FILE, "", True),
-])
-def test_checkpoint_replaces_only_a_process_that_has_an_unflushed_file(cluster, jobs, setup, step, is_replaced):
+@pytest.mark.parametrize("setup, step", [("", APPEND_RECORD), ("log = open('log', 'a')", ""), (OPEN_GZIP_FILE, "")])
+def test_checkpoint_replaces_no_process_that_has_written_a_file(cluster, jobs, setup, step):
     cluster.create(1)
     jobs.start_job("job", "--tasks=1", setup=setup, step=step)
     process_id = get_process_id(cluster)
-    cluster.run("checkpoint")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
     jobs.wait_for_progress("job")
-    assert (get_process_id(cluster) != process_id) == is_replaced
+    assert get_process_id(cluster) == process_id
 
 
-@pytest.mark.parametrize("cause", ["changed_program", "truncation"])
-def test_checkpoint_names_the_file_of_a_process_that_it_must_not_replace(cluster, jobs, cause):
+def test_checkpoint_names_a_file_that_it_cannot_flush(cluster, jobs):
     cluster.create(1)
-    (jobs.directory / "physics.py").write_text("GRAVITY = 9.81\n")
-    setup = "import _pyio, physics; " + ("log = _pyio.open('log', 'w+')" if cause == "truncation" else OPEN_GZIP_FILE)
-    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    setup = "import tarfile; log = tarfile.open('log', 'w')"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="log.addfile(tarfile.TarInfo(str(task.step_index)))")
     process_id = get_process_id(cluster)
-    if cause == "changed_program":
-        (jobs.directory / "physics.py").write_text("GRAVITY = 1.625\n")
-    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(jobs.directory / "log")]
-    assert cluster.get_status()["unsynced_files"] == [str(jobs.directory / "log")]
+    checkpoint = cluster.run_json("checkpoint")
+    assert checkpoint["unsynced_files"] == cluster.get_status()["unsynced_files"] == [str(jobs.directory / "log")]
     jobs.wait_for_progress("job")
     assert get_process_id(cluster) == process_id
     assert cluster.run_json("freeze")["unsynced_files"] == []
+    cluster.run("restore", "--cut", checkpoint["cut"])
+    assert jobs.get_states()["job"] == "paused"
 
 
 def test_file_that_a_new_process_erases_is_named(cluster, jobs):
     cluster.create(1)
-    jobs.start_job("job", "--tasks=1", setup="log = open('log', 'w+')", step="print(task.step_index, file=log)")
+    step = "log.seek(0); print(task.step_index, file=log)"
+    jobs.start_job("job", "--tasks=1", setup="log = open('log', 'w+')", step=step)
+    jobs.wait_for_progress("job")
     cluster.run("pause", "job")
     cluster.run("resume", "job")
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "log")]
@@ -88,10 +86,11 @@ def test_file_that_a_new_process_erases_is_named(cluster, jobs):
 
 def test_file_of_a_process_that_dies_in_its_exit_is_named(cluster, jobs):
     cluster.create(1)
-    setup = f"{OPEN_GZIP_FILE}; import atexit; atexit.register(os.kill, os.getpid(), 9)"
-    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    setup = "import atexit, tarfile; log = tarfile.open('log', 'w|gz'); atexit.register(os.kill, os.getpid(), 9)"
+    jobs.start_job("job", "--tasks=1", setup=setup, step="log.addfile(tarfile.TarInfo(str(task.step_index)))")
     assert cluster.run_json("freeze")["unsynced_files"] == [str(jobs.directory / "log")]
-    assert cluster.get_job("job")["untruncated_files"] == [str(jobs.directory / "log")]
+    job = cluster.get_job("job")
+    assert job["untruncated_files"] == [str(jobs.directory / "log")] and job["state"] == "paused"
 
 
 @pytest.mark.parametrize("setup", ["", "client.set_neighbors([0, 3])"], ids=["barrier", "neighbors"])

@@ -1,14 +1,18 @@
 """However a task writes a file, it has each record exactly once after a power cut, a rollback and a move."""
 
 import bz2
+import contextlib
 import gzip
 import lzma
 import shutil
+import sqlite3
 import subprocess
 import zipfile
 from pathlib import Path
 
+import h5py
 import netCDF4
+import numpy as np
 import pytest
 
 from harness import wait_until
@@ -40,6 +44,28 @@ def read_zip_archive(path):
         return [int(name) for name in archive.namelist()]
 
 
+def read_integers(path, offset=0):
+    return np.fromfile(path, "<i8", offset=offset).tolist()
+
+
+def read_fortran_records(path):
+    records = np.fromfile(path, [("length", "<i4"), ("values", "<i8", 20000), ("end", "<i4")])
+    assert (records["length"] == 160000).all() and (records["end"] == 160000).all()
+    return records["values"][:, -1].tolist()
+
+
+def read_database(path):
+    for name in path.parent.glob(f"{path.name}-wal"):
+        shutil.copy(name, f"{path}.copy-wal")
+    with contextlib.closing(sqlite3.connect(shutil.copy(path, f"{path}.copy"))) as database:
+        return [step for step, in database.execute("select step from steps")]
+
+
+def read_h5py_file(path):
+    with h5py.File(shutil.copy(path, f"{path}.copy")) as file:
+        return file["steps"][:].tolist()
+
+
 def read_directory(path):
     return sorted(index for entry in path.iterdir() for index in read_text(entry))
 
@@ -59,6 +85,25 @@ COMPILED_WRITERS = {
     "fortran": ('exec "$FORTRAN" sequential "$0"', read_text),
     "fortran_direct": ('exec "$FORTRAN" direct "$0"', read_text),
 }
+# Their starts truncate their files, or leave the position at the beginning.
+STREAM_WRITERS = {
+    "stdio_binary": ('exec "$C" wb "$0"', read_integers),
+    "stdio_readable": ('exec "$C" w+ "$0"', read_text),
+    "positioned_descriptor": ('exec "$C" positioned "$0"', read_text),
+    "tee_truncating": ('"$C" stdout - | tee "$0"', read_text),
+    "gzip_truncating": ('"$C" stdout - | gzip > "$0"', read_gzip_file),
+    **{f"fortran_{way}": (f'exec "$FORTRAN" {way} "$0"', read_text)
+       for way in ["replace", "rewound", "header", "stream"]},
+    "fortran_binary": ('exec "$FORTRAN" binary "$0"', read_integers),
+    "fortran_unformatted": ('exec "$FORTRAN" unformatted "$0"', read_fortran_records),
+}
+LIBRARY_READERS = {
+    **dict.fromkeys(["sqlite", "sqlite_wal"], read_database),
+    **dict.fromkeys(["h5py", "h5py_stdio"], read_h5py_file),
+    "binary": lambda path: read_integers(path, offset=8),
+    "os_descriptor": read_text,
+    "truncated_gzip": read_gzip_file,
+}
 PYTHON_READERS = {
     **dict.fromkeys(["io", "_pyio", "reopened", "renamed", "shell"], read_text),
     **dict.fromkeys(["gzip", "zlib", "reopened_gzip"], read_gzip_file),
@@ -68,7 +113,6 @@ PYTHON_READERS = {
     "zip": read_zip_archive,
     "file_per_step": read_directory,
 }
-PYTHON_WRITERS = {way: (f'exec "$PYTHON" "$SCRIPT" {way} "$0"', read) for way, read in PYTHON_READERS.items()}
 
 
 class Writers:
@@ -127,13 +171,15 @@ def compiled_programs(installation):
     ]
 
 
-@pytest.fixture(params=["compiled", "python"])
+@pytest.fixture(params=["compiled", "streams", "python", "libraries"])
 def writers(request, installation, cluster, tmp_path):
     cluster.create(4, checkpoint_interval="1h", node_timeout="10s")
-    if request.param == "compiled":
-        return Writers(installation, cluster, tmp_path, request.getfixturevalue("compiled_programs"), COMPILED_WRITERS)
+    if ways := {"compiled": COMPILED_WRITERS, "streams": STREAM_WRITERS}.get(request.param):
+        return Writers(installation, cluster, tmp_path, request.getfixturevalue("compiled_programs"), ways)
+    readers = PYTHON_READERS if request.param == "python" else LIBRARY_READERS
+    ways = {way: (f'exec "$PYTHON" "$SCRIPT" {way} "$0"', read) for way, read in readers.items()}
     variables = [f"PYTHON={installation.python}", f"SCRIPT={DIRECTORY / 'writer.py'}", "OPENBLAS_NUM_THREADS=1"]
-    return Writers(installation, cluster, tmp_path, variables, PYTHON_WRITERS)
+    return Writers(installation, cluster, tmp_path, variables, ways)
 
 
 def test_checkpoints_erase_no_file_that_a_program_recreates(installation, cluster, tmp_path, compiled_programs):
@@ -157,14 +203,16 @@ def test_records_that_a_unit_of_a_later_step_erases_are_copied(installation, clu
     job = cluster.run_json("wait", "fort.10")
     assert job["untruncated_files"] == [str(tmp_path / "fort.10")]
     records = read_text(tmp_path / "fort.10.floe-1") + read_text(tmp_path / "fort.10")
-    assert records[1:] == list(range(1, job["step_index"] + 1))  # The unit has overwritten the first.
+    assert records == list(range(job["step_index"] + 1))
 
 
-def test_checkpoint_keeps_a_process_that_would_not_close_its_gzip_file(installation, cluster, tmp_path):
+def test_checkpoint_flushes_a_gzip_file_that_its_process_would_not_close(installation, cluster, tmp_path):
     cluster.create(4, checkpoint_interval="off")
     program = installation.compile_program(DIRECTORY / "unclosed_gzip_writer.c", "-l:libz.so.1")
     writers = Writers(installation, cluster, tmp_path, [], {"log.gz": (f'exec {program} "$0"', read_gzip_file)})
-    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(tmp_path / "log.gz")]
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    writers.wait_for_steps(3)
+    cluster.run("restore")
     writers.finish_and_check()
 
 

@@ -1,8 +1,12 @@
 """A move or a restore starts a new process, whose start may erase the records of earlier steps."""
 
+import os
 import re
+import resource
 
 import pytest
+
+from harness import wait_until
 
 RECORD = "b'<%04d>' % task.step_index"
 APPEND = f"with open('log', 'ab') as log: log.write({RECORD})"
@@ -85,10 +89,42 @@ def test_file_that_a_step_of_each_process_erases_is_named(cluster, jobs, program
     assert job["untruncated_files"] == [str(jobs.directory / "log")]
 
 
-def test_large_output_of_one_step_is_copied_only_once(cluster, jobs):
+def test_large_output_of_one_step_is_copied_by_each_process(cluster, jobs):
     job = run_in_three_processes(cluster, jobs, ONCE, "once() and Path('log').write_bytes(bytes(17 << 20))")
     assert job["untruncated_files"] == [str(jobs.directory / "log")]
-    assert sorted(path.name for path in jobs.directory.glob("log*")) == ["log", "log.floe-1"]
+    assert sorted(path.name for path in jobs.directory.glob("log*")) == ["log", "log.floe-1", "log.floe-2"]
+
+
+def test_records_that_the_step_of_a_new_process_overwrites_are_copied_and_named(cluster, jobs):
+    setup = "import functools; get_log = functools.cache(lambda: os.open('log', os.O_CREAT | os.O_WRONLY))"
+    job = run_in_three_processes(cluster, jobs, setup, f"os.write(get_log(), {RECORD})")
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
+    assert (jobs.directory / "log.floe-1").read_bytes().startswith(b"<0000><0001><0002>")
+
+
+def test_file_that_a_process_with_libnetcdf_reads_and_replaces_is_named(cluster, jobs):
+    step = "if once(): exists('log') and Path('log').read_text(); Path('log').write_text('1')"
+    job = run_in_three_processes(cluster, jobs, f"{ONCE}; import netCDF4", step)
+    assert job["untruncated_files"] == [str(jobs.directory / "log")]
+
+
+def test_job_pauses_if_the_records_that_its_start_would_erase_cannot_be_kept(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    jobs.start_job("job", "--tasks=1", setup=PREALLOCATE, step=ERASING_PROGRAMS["preallocated"][1])
+    cluster.run("pause", "job")
+    contents = (jobs.directory / "log").read_bytes()
+    process_id = cluster.get_process_group(0)
+    limits = resource.prlimit(process_id, resource.RLIMIT_FSIZE)
+    os.truncate(jobs.directory / "log", 1 << 40)  # Sparse, and larger than any other file of the node.
+    resource.prlimit(process_id, resource.RLIMIT_FSIZE, (1 << 39, limits[1]))
+    cluster.run("resume", "job", exit_code=None)
+    wait_until(lambda: "cannot keep a copy" in cluster.get_job("job")["reason"], "the job has a reason")
+    wait_until(lambda: jobs.get_states()["job"] == "paused", "the job pauses")
+    os.truncate(jobs.directory / "log", len(contents))
+    assert (jobs.directory / "log").read_bytes() == contents
+    cluster.run("resume", "job")
+    jobs.wait_for_progress("job")
+    assert (jobs.directory / "log.floe-1").read_bytes() == contents
 
 
 def test_outputs_of_steps_that_a_new_process_deletes_are_named(cluster, jobs):

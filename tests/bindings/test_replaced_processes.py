@@ -1,11 +1,15 @@
 """A checkpoint without a fault never changes what a program's files finally contain."""
 
+import builtins
 import fcntl
 import gzip
+import tarfile
 from pathlib import Path
 
 import netCDF4
 import pytest
+
+from harness.scripted_job import TEMPLATE
 
 # The statements of the start, and those of each step. `open_log` takes a mode.
 LOG_PROGRAMS = {
@@ -44,7 +48,7 @@ def test_checkpoint_splits_no_log(cluster, jobs, program, opener):
     assert (contents if opener == "plain" else gzip.decompress(contents)).split() == [
         b"%d" % index for index in range(step_count)
     ]
-    assert named_files == ([] if opener == "plain" else [str(jobs.directory / "log")] * 2)
+    assert named_files == []
 
 
 @pytest.mark.parametrize("command", ['"$0" w raw && mv raw log', '"$0" stdout - | gzip > raw; gzip -d < raw >> log'])
@@ -62,28 +66,30 @@ def test_checkpoint_keeps_a_file_that_a_wrapper_moves(installation, cluster, job
     assert (jobs.directory / "log").read_text().split() == [str(index) for index in range(step_count)]
 
 
-def test_checkpoint_repeats_neither_the_start_nor_the_exit(cluster, jobs):
+@pytest.mark.parametrize("module", [builtins, gzip], ids=["plain", "gzip"])
+def test_checkpoint_repeats_neither_the_start_nor_the_exit(cluster, jobs, module):
     cluster.create(1)
-    setup = """
-        import atexit
-        log = open("log", "a")
+    setup = f"""
+        import atexit, {module.__name__}
+        log = {module.__name__}.open("log", "at")
         print("start", file=log)
-        atexit.register(print, "exit", file=log, flush=True)
+        atexit.register(lambda: (print("exit", file=log), log.close()))
     """
     jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
     step_count, named_files = run_with_checkpoints(cluster, jobs)
-    assert (jobs.directory / "log").read_text().split() == ["start", *map(str, range(step_count)), "exit"]
+    with module.open(jobs.directory / "log", "rt") as log:
+        assert log.read().split() == ["start", *map(str, range(step_count)), "exit"]
     assert named_files == []
 
 
-@pytest.mark.parametrize("condition, is_named", [("True", True), ("log.tell() == 0", False)])
-def test_header_of_an_unflushed_log_is_not_repeated(cluster, jobs, condition, is_named):
+@pytest.mark.parametrize("condition", ["True", "log.tell() == 0"])
+def test_header_of_a_binary_log_is_not_repeated(cluster, jobs, condition):
     cluster.create(1)
     setup = f"log = open('log', 'ab', buffering=0); {condition} and log.write(b'%d\\n' % -os.getpid())"
     jobs.start_job("job", "--tasks=1", setup=setup, step="log.write(b'%d\\n' % task.step_index)")
     step_count, named_files = run_with_checkpoints(cluster, jobs)
     header, *records = map(int, (jobs.directory / "log").read_text().split())
-    assert header < 0 and records == list(range(step_count)) and bool(named_files) == is_named
+    assert header < 0 and records == list(range(step_count)) and named_files == []
 
 
 @pytest.mark.parametrize("thread", ["", SLEEPING_THREAD], ids=["flushed", "beside_thread"])
@@ -111,7 +117,57 @@ def test_checkpoint_erases_no_recreated_dataset(cluster, jobs, path, options, is
     history = jobs.directory / "history"
     with netCDF4.Dataset(f"file://{history}#mode=nczarr,file" if history.is_dir() else history) as dataset:
         assert dataset["steps"][:step_count].filled(-1).tolist() == list(range(step_count))
-    assert len(named_files) == (2 if thread else 0)
+    assert len(named_files) == (2 if thread and (options or path == ZARR_URL) else 0)
+
+
+def test_task_that_creates_a_shared_file_exclusively_starts_once(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        try:
+            log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        except FileExistsError:
+            log = os.open("log", os.O_RDWR)
+        print("start")
+    """
+    step = "os.pwrite(log, b'%d' % task.index, 4 * task.step_index + task.index)"
+    jobs.start_job("job", "--tasks=4", setup=setup, step=step)
+    jobs.create_files("job.done")
+    cluster.run("wait", "job")
+    assert (jobs.directory / "log").read_bytes().startswith(b"0123")
+    assert cluster.run("logs", "job").stdout.count("start") == 4
+
+
+def test_checkpoint_changes_no_archive_and_no_preallocated_file(cluster, jobs):
+    cluster.create(1)
+    setup = """
+        import atexit, tarfile
+        archive, slots = tarfile.open("archive", "w"), open("slots", "wb")
+        atexit.register(archive.close)
+        slots.truncate(1 << 16)
+    """
+    step = "archive.addfile(tarfile.TarInfo(str(task.step_index))); slots.seek(task.step_index); slots.write(b'1')"
+    jobs.start_job("job", "--tasks=1", setup=setup, step=step)
+    step_count, _ = run_with_checkpoints(cluster, jobs)
+    with tarfile.open(jobs.directory / "archive") as archive:
+        assert archive.getnames() == [str(index) for index in range(step_count)]
+    assert (jobs.directory / "slots").read_bytes().rstrip(b"\0") == b"1" * step_count
+
+
+@pytest.mark.parametrize("printer", [
+    "print(-1)",
+    pytest.param("import atexit; atexit.register(print, -1)", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="W910: a checkpoint ends the process to close the compressor")),
+], ids=["start", "exit"])
+def test_checkpoint_repeats_no_line_of_a_compressed_pipeline(installation, cluster, jobs, printer):
+    cluster.create(1)
+    source = TEMPLATE.format(setup=printer, step="    print(task.step_index)")
+    command = ["sh", "-c", '"$0" -c "$1" | gzip > log', installation.python, source]
+    options = ["--name=job", "--tasks=1", "--background", "--", *command]
+    installation.run("env", f"--chdir={jobs.directory}", "floe", "--cluster", cluster.directory, "run", *options)
+    cluster.wait_for_step("job", 2)
+    step_count, _ = run_with_checkpoints(cluster, jobs)
+    lines = gzip.decompress((jobs.directory / "log").read_bytes()).split()
+    assert sorted(map(int, lines)) == list(range(-1, step_count))
 
 
 def test_checkpoint_completes_beside_a_thread_that_outlives_its_task(cluster, jobs):

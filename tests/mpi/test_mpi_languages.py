@@ -123,8 +123,9 @@ def test_restart_names_only_the_recreated_files_that_have_records_of_steps(clust
 
 def test_open_file_that_libfloe_cannot_flush_is_named(cluster, tmp_path):
     script = """if True:
-        import gzip, itertools, mmap, os, time, floe
-        files = gzip.open("log.gz", "wt"), open("text", "w"), os.open("descriptor", os.O_CREAT | os.O_WRONLY)
+        import ctypes, gzip, itertools, mmap, tarfile, time, floe
+        files = gzip.open("log.gz", "wt"), open("text", "w"), tarfile.open("archive", "w")
+        ctypes.CDLL(None).creat(b"descriptor", 0o600)
         with open("mapping", "w+b") as file:
             file.truncate(4096)
             mapping = mmap.mmap(file.fileno(), 4096)
@@ -135,7 +136,7 @@ def test_open_file_that_libfloe_cannot_flush_is_named(cluster, tmp_path):
     start_python_job(cluster, 1, "-c", script)
     wait_for_steps(cluster, 1)
     cluster.run("checkpoint")
-    expected_paths = [str(tmp_path / name) for name in ["descriptor", "log.gz", "mapping"]]
+    expected_paths = [str(tmp_path / name) for name in ["archive", "descriptor"]]
     assert sorted(cluster.get_job("model")["untruncated_files"]) == expected_paths
 
 
@@ -161,7 +162,6 @@ def test_rank_cannot_change_its_save_after_the_call(cluster, access):
     cluster.run("wait", "model")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L571: libfloe cannot flush a compressor")
 def test_open_compressed_file_has_each_record_once(cluster, tmp_path):
     script = """if True:
         import lzma, os, time, floe

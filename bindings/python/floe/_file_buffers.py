@@ -124,6 +124,14 @@ class FileBuffers:
         stacks = sorted((_list_open_layers(reference()) for reference in self._files), key=len, reverse=True)
         return [layers[0] for layers in stacks if layers]
 
+    def list_layers(self, descriptor: int) -> list[Any]:
+        """Returns the open objects that write to `descriptor`, the outermost first."""
+        return next((_list_layers(file) for file in self._list_files() if file.fileno() == descriptor), [])
+
+    def has_other_files(self, descriptors: set[int]) -> bool:
+        """Whether the last `flush_files` found a file besides `descriptors`, stdout and stderr."""
+        return any(file[0] not in descriptors | _STANDARD_DESCRIPTORS for file in self._writable_files)
+
     def flush_files(self) -> set[int]:
         """Returns the descriptors of the text files. Another library may hold data for a binary file."""
         self._update_files()

@@ -35,6 +35,7 @@ class TaskStruct(ctypes.Structure):
 
 RegionVisitor = ctypes.CFUNCTYPE(None, c_char_p, c_size_t, c_void_p, c_void_p)
 StepProcedure = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
+LibraryFlusher = ctypes.CFUNCTYPE(c_int, c_int, c_int)
 CutCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 
 # The result type, then the parameter types.
@@ -64,6 +65,7 @@ _SIGNATURES: dict[str, list[Any]] = {
     "floe_set_cut_callback": [c_int, c_void_p, CutCallback, c_void_p],
     "floe_run_task": [c_int, c_void_p, c_void_p, StepProcedure],
     "floe_call_step_procedure": [c_int, c_void_p, StepProcedure],
+    "floe_set_library_flusher": [None, c_void_p],
     "floe_set_flushed_descriptors": [None, c_void_p, c_size_t],
     "floe_fail_cut_callback": [None, c_void_p],
     "floe_should_yield": [c_int, c_void_p],

@@ -1,13 +1,11 @@
 """The restart files of a rank of `floe mpirun`."""
 
-import ctypes
-import functools
 import os
 from pathlib import Path
 from typing import Optional
 
-from floe._file_buffers import FileBuffers
 from floe._library import check_status, check_unsigned, library
+from floe._library_files import get_file_flusher
 from floe._task import flush_streams
 
 
@@ -23,11 +21,6 @@ def should_save(step_index: int) -> bool:
     return bool(library.floe_should_save(check_unsigned(step_index, "step_index")))
 
 
-@functools.cache
-def _get_file_buffers() -> FileBuffers:
-    return FileBuffers()
-
-
 def complete_save(is_valid: bool = True) -> None:
     """Gives the files of the rank's directory to Floe. The process may end in this call.
 
@@ -36,8 +29,7 @@ def complete_save(is_valid: bool = True) -> None:
     is_flushed = False
     try:
         flush_streams()
-        descriptors = _get_file_buffers().flush_files()
-        library.floe_set_flushed_descriptors((ctypes.c_int * len(descriptors))(*descriptors), len(descriptors))
+        get_file_flusher().flush_plain_files()
         is_flushed = True
     finally:
         status = library.floe_complete_save(bool(is_valid) and is_flushed)  # The other ranks wait for this one.

@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from floe._arrays import Array, get_address
 from floe._errors import InvalidArgumentError
 from floe._exchange import Exchange, Transfers
-from floe._file_buffers import FileBuffers
 from floe._library import TaskStruct, check_status, library
+from floe._library_files import get_file_flusher
 
 
 class Step(enum.IntEnum):
@@ -111,17 +111,11 @@ class StepRunner:
 
     def __init__(self, step: Callable[[Task], Step]) -> None:
         self._step = step
-        self._file_buffers = FileBuffers()
-        self._flushed_descriptors: set[int] = set()
-        self._flush_files()  # The node recognizes a repeated header only before the first step.
+        # The node recognizes a repeated header only before the first step.
+        flush_streams()
+        get_file_flusher().flush_plain_files()
         self.result: Optional[Step] = None
         self.exception: Optional[BaseException] = None
-
-    def _flush_files(self) -> None:
-        descriptors = self._file_buffers.flush_files()
-        if descriptors != self._flushed_descriptors:
-            self._flushed_descriptors = descriptors
-            library.floe_set_flushed_descriptors((ctypes.c_int * len(descriptors))(*descriptors), len(descriptors))
 
     def run_cut_callback(self, callback: Callable[[Task], object], task_address: int, _user_data: None) -> None:
         task = Task(task_address)
@@ -142,7 +136,7 @@ class StepRunner:
             if not isinstance(self.result, Step):
                 raise TypeError(f"the step function returned {self.result!r}, not a floe.Step")
             flush_streams()
-            self._flush_files()
+            get_file_flusher().flush_plain_files()
         except BaseException as exception:
             self.exception = exception
             return

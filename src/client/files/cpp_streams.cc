@@ -4,7 +4,6 @@
 
 #include <dlfcn.h>
 #include <stdio_ext.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -12,46 +11,15 @@
 #include <optional>
 #include <set>
 #include <span>
-#include <sstream>
-#include <string>
-#include <vector>
 
 #include "client/files/file_buffers.h"
+#include "client/files/memory_search.h"
 #include "client/files/program_threads.h"
 #include "client/interception/file_kinds.h"
 #include "client/interception/import_table.h"
-#include "client/interception/readable_memory.h"
 
 namespace floe {
 namespace {
-
-/// That of an arena of malloc. Any larger mapping but the heap and the stack holds arrays.
-constexpr uintptr_t kMaxMappingSize = 64 << 20;
-constexpr size_t kChunkSize = 1 << 20;
-
-using AddressRange = std::pair<uintptr_t, uintptr_t>;
-
-std::vector<AddressRange> list_object_ranges() {
-  std::vector<AddressRange> ranges;
-  std::ifstream mappings("/proc/self/maps");
-  for (std::string line; std::getline(mappings, line);) {
-    AddressRange range;
-    char separator = 0;
-    std::string permissions;
-    std::istringstream(line) >> std::hex >> range.first >> separator >> range.second >> permissions;
-    if (permissions == "rw-p" &&
-        (range.second - range.first <= kMaxMappingSize || line.ends_with("[heap]") || line.ends_with("[stack]"))) {
-      ranges.push_back(range);
-    }
-  }
-  return ranges;
-}
-
-/// Returns 0 if the address is not readable.
-uintptr_t load_word(uintptr_t address) {
-  uintptr_t word = 0;
-  return copy_if_readable(address, std::span(&word, 1)) ? word : 0;
-}
 
 template <typename Character>
 class FileBufferLayout : std::basic_filebuf<Character> {
@@ -111,25 +79,17 @@ std::set<FILE*> list_unused_c_streams() {
 
 /// Calls `visit` with each of `streams` that is stored in the process's memory, and with the address of that pointer.
 void search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*, uintptr_t)> visit) {
-  // The search omits shared mappings, so it does not find its own copies.
-  void* const chunk = streams.empty()
-                          ? MAP_FAILED
-                          : ::mmap(nullptr, kChunkSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (chunk == MAP_FAILED) {
+  if (streams.empty()) {
     return;
   }
-  for (const auto& [start, end] : list_object_ranges()) {
-    for (uintptr_t address = start; address < end; address += kChunkSize) {
-      const std::span words(static_cast<FILE**>(chunk), std::min(kChunkSize, end - address) / sizeof(uintptr_t));
-      const bool is_read = copy_if_readable(address, words);
-      for (size_t index = 0; is_read && index < words.size(); ++index) {
-        if (words[index] >= *streams.begin() && words[index] <= *streams.rbegin() && streams.contains(words[index])) {
-          visit(words[index], address + index * sizeof(uintptr_t));
-        }
+  visit_object_memory([&](uintptr_t address, std::span<const uintptr_t> words) {
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (auto* const stream = reinterpret_cast<FILE*>(words[index]);
+          stream >= *streams.begin() && stream <= *streams.rbegin() && streams.contains(stream)) {
+        visit(stream, address + index * sizeof(uintptr_t));
       }
     }
-  }
-  ::munmap(chunk, kChunkSize);
+  });
 }
 
 }  // namespace

@@ -1,117 +1,127 @@
 #include "client/files/file_flusher.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <stdio_ext.h>
-#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
-#include <fstream>
-#include <iterator>
-#include <map>
+#include <optional>
 
+#include "client/files/buffering_libraries.h"
 #include "client/files/file_buffers.h"
 #include "client/files/fortran_units.h"
+#include "client/files/gzip_streams.h"
 #include "client/files/hdf5_files.h"
 #include "client/files/netcdf_datasets.h"
+#include "client/files/output_filters.h"
 #include "client/files/program_threads.h"
+#include "client/files/tee_filters.h"
 #include "client/interception/file_kinds.h"
 #include "client/interception/import_table.h"
 #include "env/task_file_log.h"
+#include "ipc/unobserved_call.h"
 
 namespace floe {
 namespace {
 
-struct OpenFile {
-  /// Those that are open for writing.
-  std::vector<int> descriptors;
-  /// The links in /proc of all of its descriptors.
-  std::vector<std::filesystem::path> links;
-};
-
-/// Returns the regular files of the process with the /proc `directory`, by their paths.
-std::map<std::string, OpenFile> list_regular_files(const std::filesystem::path& directory) {
-  std::map<std::string, OpenFile> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory / "fd", error), end; !error && entry != end;
-       entry.increment(error)) {
-    std::error_code ignored;
-    const std::string path = std::filesystem::read_symlink(entry->path(), ignored);
-    struct stat link_status {};
-    if (int descriptor = 0; path.starts_with('/') && !path.starts_with("/memfd:") && entry->is_regular_file(ignored) &&
-                            absl::SimpleAtoi(entry->path().filename().native(), &descriptor) &&
-                            ::lstat(entry->path().c_str(), &link_status) == 0) {
-      files[path].links.push_back(entry->path());
-      if ((link_status.st_mode & S_IWUSR) != 0) {
-        files[path].descriptors.push_back(descriptor);
-      }
-    }
-  }
-  return files;
-}
+constexpr Duration kFilterTimeoutAtCut = 2s;
+constexpr Duration kFilterTimeoutAfterStep = 100ms;
+constexpr std::string_view kHdf5Signature = "\x89HDF";
 
 /// Removes the files that a descendant of the process with the /proc `directory` has open for writing.
-void erase_files_of_children(const std::filesystem::path& directory, std::vector<std::string>& paths) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(directory / "task", error), end;
-       !error && thread != end && !paths.empty(); thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
-    for (std::string child; children >> child;) {
-      for (const auto& [path, file] : list_regular_files("/proc/" + child)) {
-        if (!file.descriptors.empty()) {
-          std::erase(paths, path);
-        }
+void erase_files_of_children(const std::filesystem::path& directory, FlushedFiles& flushed) {
+  for (const std::filesystem::path& child : list_child_directories(directory)) {
+    for (const auto& [path, file] : list_regular_files(child)) {
+      if (!file.descriptors.empty()) {
+        std::erase(flushed.paths, path);
+        std::erase(flushed.presumed_paths, path);
       }
-      erase_files_of_children("/proc/" + child, paths);
     }
+    erase_files_of_children(child, flushed);
   }
-}
-
-bool has_record_lock(const std::filesystem::path& link) {
-  std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
-  return std::count(std::istream_iterator<std::string>(fields), {}, "POSIX") > 0;
-}
-
-/// Empty if the process has locked the file with `fcntl`, since closing any descriptor would release that lock.
-std::string read_signature(const OpenFile& file) {
-  if (std::ranges::any_of(file.links, has_record_lock)) {
-    return {};
-  }
-  std::string bytes(4, '\0');
-  std::ifstream stream(file.links.front());
-  bytes.resize(stream.read(bytes.data(), static_cast<std::streamsize>(bytes.size())).gcount());
-  return bytes;
 }
 
 bool has_dataset_signature(const OpenFile& file) {
-  const std::string bytes = read_signature(file);
-  return bytes.starts_with("CDF") || bytes == "\x89HDF";
+  const std::string bytes = read_first_bytes(file);
+  return bytes.starts_with("CDF") || bytes.starts_with(kHdf5Signature);
 }
 
-/// A compressor may write through a stream, and keeps records in a buffer of its own.
-bool may_be_compressed(const std::string& path, const OpenFile& file) {
-  constexpr auto kSignatures =
-      std::to_array<std::string_view>({"\x1f\x8b", "BZh", "\xfd\x37zX", "\x28\xb5\x2f\xfd", "PK\3\4"});
-  const std::string bytes = read_signature(file);
+/// Whether the file has a format that only a library writes. That library may be a part of the program's executable.
+bool has_library_format(const std::string& path, const OpenFile& file) {
+  constexpr auto kSignatures = std::to_array<std::string_view>(
+      {kHdf5Signature, "CDF\1", "CDF\2", "CDF\5", "SIMPLE  =", "PK\3\4", "PAR1", "ARROW1"});
+  const std::string bytes = read_first_bytes(file);
   // libbz2 writes nothing before its first block is full.
-  return has_compressed_suffix(path) ||
-         (bytes.empty()
-              ? is_symbol_imported("BZ2_bzWrite", "/libbz2") || is_symbol_imported("BZ2_bzwrite", "/libbz2") ||
-                    is_symbol_imported("5boost9iostreams", "/libboost_iostreams")
-              : std::ranges::any_of(kSignatures, [&](std::string_view text) { return bytes.starts_with(text); }));
+  return has_compressed_suffix(path) || has_compressed_signature(bytes) ||
+         std::ranges::any_of(kSignatures, [&](std::string_view text) { return bytes.starts_with(text); }) ||
+         (bytes.empty() &&
+          (is_symbol_imported("BZ2_bzWrite", "/libbz2") || is_symbol_imported("BZ2_bzwrite", "/libbz2")));
+}
+
+/// A library that buffers text writes blocks, which rarely end with a line.
+bool ends_with_text_line(const OpenFile& file) {
+  const std::string bytes = read_last_bytes(file);
+  return bytes.ends_with('\n') && bytes.find('\0') == std::string::npos;
+}
+
+/// Whether `path` is an SQLite database or its journal, and this process has no transaction that writes to it.
+bool is_idle_database(std::string path, const OpenFileMap& files) {
+  if (path.ends_with("-wal") || path.ends_with("-shm") || path.ends_with("-journal")) {
+    path.resize(path.rfind('-'));
+  }
+  const auto database = files.find(path);
+  const auto index = files.find(path + "-shm");
+  return database != files.end() && read_first_bytes(database->second).starts_with("SQLite format 3") &&
+         !has_write_lock(database->second) && (index == files.end() || !has_write_lock(index->second));
+}
+
+// libgfortran reports no failure of a flush, so only errno shows it.
+bool run_checked_flush(const auto& flush) {
+  errno = 0;
+  return flush() && errno != ENOSPC && errno != EDQUOT && errno != EFBIG && errno != EIO;
+}
+
+/// Whether the process has opened a path such as /dev/stdout.
+bool has_second_output_stream() {
+  std::error_code error;
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/fd", error), [](const auto& entry) {
+    const int descriptor = std::stoi(entry.path().filename());
+    return descriptor > STDERR_FILENO && !is_node_output_pipe(descriptor) &&
+           classify_output(descriptor) == OutputKind::kStandardStream;
+  });
 }
 
 bool is_standard_stream(const FILE* stream) { return stream == stdout || stream == stderr; }
 
 }  // namespace
 
+/// The state of one call of `flush_files`.
+struct FileFlusher::Flush {
+  FlushOccasion occasion;
+  OpenFileMap files = list_regular_files("/proc/self");
+  std::set<std::string> netcdf_paths;
+  /// Set once the HDF5 files have been flushed.
+  std::optional<std::set<std::string>> hdf5_paths;
+  std::set<int> stream_descriptors;
+  /// Those for which the binding knows that a library still holds records.
+  std::set<std::string> buffered_paths;
+
+  bool is_for_cut() const { return occasion != FlushOccasion::kStepBoundary; }
+  /// Whether no other thread can be inside a library that has no lock.
+  bool may_call_libraries() const { return occasion == FlushOccasion::kRankSave || are_program_threads_idle(); }
+  /// Another thread may have records in a queue, which only the exit would write.
+  Certainty get_library_certainty() const {
+    return occasion == FlushOccasion::kRankSave || !has_other_program_threads() ? Certainty::kKnown
+                                                                                : Certainty::kPresumed;
+  }
+};
+
 bool FileFlusher::may_have_files() const {
   bool has_stream = false;
   visit_c_streams([&](FILE* stream) { has_stream |= !is_standard_stream(stream) && ::__fwritable(stream) != 0; });
-  return has_stream || binding_flusher_ != nullptr || !flushed_descriptors_.empty() || has_open_datasets();
+  return has_stream || binding_flusher_ != nullptr || library_flusher_ != nullptr || !flushed_descriptors_.empty() ||
+         has_open_datasets();
 }
 
 // Each binding flushes its own buffers of stdout and stderr after a step.
@@ -132,48 +142,147 @@ std::set<int> FileFlusher::flush_streams(bool ignores_threads) {
   return descriptors;
 }
 
-// libgfortran reports no failure of a flush, so only errno shows it.
-bool FileFlusher::flush_binding_file(int descriptor) const {
-  errno = 0;
-  return binding_flusher_ != nullptr && binding_flusher_(descriptor) != 0 && errno != ENOSPC && errno != EDQUOT &&
-         errno != EFBIG && errno != EIO;
+FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::string& path, const OpenFile& file,
+                                                     int descriptor) const {
+  if (flushed_descriptors_.contains(descriptor)) {
+    return Certainty::kKnown;
+  }
+  if (flush.stream_descriptors.contains(descriptor)) {
+    if (has_library_format(path, file) || (descriptor > STDERR_FILENO && has_unknown_stream_runtime())) {
+      return Certainty::kUnflushed;
+    }
+    if (descriptor > STDERR_FILENO && has_unknown_library()) {
+      return ends_with_text_line(file) ? Certainty::kPresumed : Certainty::kUnflushed;
+    }
+    return has_cpp_file_stream() ? flush.get_library_certainty() : Certainty::kKnown;
+  }
+  // Datasets and Fortran units are found by their paths, so a second descriptor may belong to something else.
+  const bool is_only_descriptor = file.links.size() == 1;
+  if (is_only_descriptor && flush.netcdf_paths.contains(path)) {
+    return flush.get_library_certainty();
+  }
+  if (is_only_descriptor && binding_flusher_ != nullptr &&
+      run_checked_flush([&] { return binding_flusher_(descriptor) != 0; })) {
+    return Certainty::kKnown;
+  }
+  const int library_result = library_flusher_ == nullptr ? 0 : library_flusher_(descriptor, flush.is_for_cut() ? 1 : 0);
+  if (library_result < 0) {
+    flush.buffered_paths.insert(path);
+  }
+  if (library_result != 0) {
+    return library_result > 0 ? Certainty::kPresumed : Certainty::kUnflushed;
+  }
+  if (is_only_descriptor && flush.is_for_cut() && flush.may_call_libraries() &&
+      (run_checked_flush([&] { return flush_fortran_unit(descriptor); }) ||
+       (!has_dataset_signature(file) && finish_gzip_member(descriptor)))) {
+    return Certainty::kPresumed;
+  }
+  bool has_stream = false;
+  visit_c_streams([&](FILE* stream) { has_stream |= ::fileno_unlocked(stream) == descriptor; });
+  const bool may_be_unit = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 && has_fortran_runtime();
+  const bool may_be_gzip_stream = read_first_bytes(file).empty() && is_symbol_imported("gzopen", "/libz");
+  return has_stream || may_be_unit || may_be_gzip_stream || has_library_format(path, file) || has_unknown_library() ||
+                 has_unknown_descriptor_runtime()
+             ? Certainty::kUnflushed
+             : Certainty::kPresumed;
 }
 
-FlushedFiles FileFlusher::flush_rank_files() {
-  std::set<std::string> hdf5_paths;
-  const bool are_hdf5_files_flushed = flush_hdf5_files(hdf5_paths);
-  FlushedFiles result = flush_files(true, std::move(hdf5_paths), flush_fortran_units());
-  result.has_unflushed_dataset |= !are_hdf5_files_flushed;
-  return result;
+bool FileFlusher::mark_hdf5_file_closed(const Flush& flush, int descriptor) {
+  const uint8_t flags = read_hdf5_status_flags(descriptor);
+  if (flags == 0) {
+    return true;
+  }
+  hdf5_status_flags_[descriptor] = flags;
+  return flush.is_for_cut() && write_hdf5_status_flags(descriptor, 0);
 }
 
-FlushedFiles FileFlusher::flush_files(bool ignores_threads, std::set<std::string> dataset_paths,
-                                      const std::set<int>& unit_descriptors) {
-  const std::map<std::string, OpenFile> files = list_regular_files("/proc/self");
+FileFlusher::Certainty FileFlusher::flush_file(Flush& flush, const std::string& path, const OpenFile& file) {
+  if (is_idle_database(path, flush.files)) {
+    return Certainty::kPresumed;
+  }
+  Certainty certainty = Certainty::kKnown;
+  for (const int descriptor : file.descriptors) {
+    certainty = std::min(certainty, flush_descriptor(flush, path, file, descriptor));
+  }
+  if (certainty == Certainty::kKnown || flush.netcdf_paths.contains(path) || flush.buffered_paths.contains(path)) {
+    return certainty;
+  }
+  const std::string signature = read_first_bytes(file);
+  if (!flush.hdf5_paths && signature.starts_with(kHdf5Signature)) {
+    flush.hdf5_paths.emplace();
+    run_beside_program_threads([&] { flush_hdf5_files(*flush.hdf5_paths); });
+  }
+  if (flush.hdf5_paths && flush.hdf5_paths->contains(path) && file.links.size() == 1) {
+    return mark_hdf5_file_closed(flush, file.descriptors.front()) ? Certainty::kPresumed : Certainty::kUnflushed;
+  }
+  // These libraries may write through a binding's file, which does not see them.
+  const bool has_hidden_writer =
+      signature.starts_with(kHdf5Signature) || signature.starts_with("PAR1") || signature.starts_with("ARROW1");
+  return has_hidden_writer ? Certainty::kUnflushed : certainty;
+}
+
+FlushedFiles FileFlusher::flush_files(FlushOccasion occasion) {
+  has_flushed_ = true;
+  Flush flush{occasion};
   FlushedFiles result;
+  if (occasion == FlushOccasion::kRankSave) {
+    result.has_unflushed_dataset = !flush_hdf5_files(flush.hdf5_paths.emplace());
+    flush_fortran_output();
+  }
   if (has_open_datasets()) {
-    result.has_unflushed_dataset = (!ignores_threads && has_other_program_threads()) || !flush_datasets(dataset_paths);
     result.has_hidden_dataset = std::cmp_greater(
         count_open_datasets(),
-        std::ranges::count_if(files, has_dataset_signature, [](const auto& entry) { return entry.second; }));
+        std::ranges::count_if(flush.files, has_dataset_signature, [](const auto& entry) { return entry.second; }));
+    bool are_flushed = false;
+    const auto flush_netcdf = [&] { are_flushed = flush_datasets(flush.netcdf_paths); };
+    // A dataset without a descriptor has no path that could tell the node of a presumed flush.
+    if (flush.get_library_certainty() == Certainty::kKnown) {
+      flush_netcdf();
+    } else if (!result.has_hidden_dataset) {
+      run_beside_program_threads(flush_netcdf);
+    }
+    result.has_unflushed_dataset |= !are_flushed;
   }
-  const std::set<int> stream_descriptors = flush_streams(ignores_threads);
-  for (const auto& [path, file] : files) {
-    const auto is_flushed = [&](int descriptor) {
-      return flushed_descriptors_.contains(descriptor) ||
-             (stream_descriptors.contains(descriptor) && !may_be_compressed(path, file));
-    };
-    // Datasets and Fortran units are found by their paths, so a second descriptor may belong to something else.
-    if (!file.descriptors.empty() &&
-        (std::ranges::all_of(file.descriptors, is_flushed) ||
-         (file.links.size() == 1 && !stream_descriptors.contains(file.descriptors.front()) &&
-          (dataset_paths.contains(path) || unit_descriptors.contains(file.descriptors.front()) ||
-           flush_binding_file(file.descriptors.front()))))) {
-      result.paths.push_back(path);
+  flush.stream_descriptors = flush_streams(has_cpp_file_stream() && flush.may_call_libraries());
+  for (const auto& [path, file] : flush.files) {
+    if (const Certainty certainty = file.descriptors.empty() ? Certainty::kUnflushed : flush_file(flush, path, file);
+        certainty != Certainty::kUnflushed) {
+      (certainty == Certainty::kKnown ? result.paths : result.presumed_paths).push_back(path);
     }
   }
-  erase_files_of_children("/proc/self", result.paths);
+  if (flush.is_for_cut() && has_second_output_stream() && flush.may_call_libraries()) {
+    flush_unclosed_streams();
+    flush_fortran_output();
+    result.presumed_paths.emplace_back("/dev/stdout");
+  }
+  erase_files_of_children("/proc/self", result);
+  for (std::string& path : drain_tee_filters(flush.is_for_cut() ? kFilterTimeoutAtCut : kFilterTimeoutAfterStep)) {
+    if (!flush.files.contains(path)) {
+      result.paths.push_back(std::move(path));
+    }
+  }
   return result;
+}
+
+void FileFlusher::resume_files() {
+  if (std::exchange(has_flushed_, false)) {
+    ::syscall(SYS_ftruncate, STDIN_FILENO, ipc::kResumptionNoticeLength);
+    for (const auto& [descriptor, flags] : std::exchange(hdf5_status_flags_, {})) {
+      if (read_hdf5_status_flags(descriptor) == 0) {
+        write_hdf5_status_flags(descriptor, flags);
+      }
+    }
+  }
+}
+
+void seek_continued_files() {
+  for (const auto& [path, file] : list_regular_files("/proc/self")) {
+    for (const int descriptor : file.descriptors) {
+      if (const long offset = ::syscall(SYS_ftruncate, descriptor, ipc::kContinuationQueryLength); offset > 0) {
+        seek_fortran_unit(descriptor, offset);
+      }
+    }
+  }
 }
 
 }  // namespace floe

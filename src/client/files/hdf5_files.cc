@@ -1,12 +1,17 @@
 #include "client/files/hdf5_files.h"
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <climits>
+#include <cstring>
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "client/interception/loaded_libraries.h"
@@ -55,7 +60,76 @@ std::map<std::string, Hdf5Id> list_writable_hdf5_files(const Hdf5Library& librar
   return file_by_name;
 }
 
+/// Bob Jenkins's lookup3 hash (hashlittle) with the initial value 0, which HDF5 uses as its checksum.
+uint32_t compute_checksum(std::string_view bytes) {
+  std::array<uint32_t, 3> state{};
+  state.fill(0xdeadbeef + static_cast<uint32_t>(bytes.size()));
+  while (true) {
+    std::array<uint32_t, 3> block{};
+    std::memcpy(block.data(), bytes.data(), std::min(bytes.size(), sizeof(block)));
+    std::ranges::transform(state, block, state.begin(), std::plus());
+    if (bytes.size() <= sizeof(block)) {
+      break;
+    }
+    bytes.remove_prefix(sizeof(block));
+    for (size_t round = 0; const int shift : {4, 6, 8, 16, 19, 4}) {
+      uint32_t& previous = state[(round + 2) % 3];
+      state[round % 3] = (state[round % 3] - previous) ^ std::rotl(previous, shift);
+      ++round;
+      previous += state[round % 3];
+    }
+  }
+  for (size_t round = 2; const int shift : {14, 11, 25, 16, 4, 14, 24}) {
+    const uint32_t previous = state[(round + 2) % 3];
+    state[round % 3] = (state[round % 3] ^ previous) - std::rotl(previous, shift);
+    ++round;
+  }
+  return state[2];
+}
+
+/// A superblock of version 3, as in section II.A of the HDF5 File Format Specification.
+struct Superblock {
+  static constexpr size_t kVersionIndex = 8;
+  static constexpr size_t kAddressSizeIndex = 9;
+  static constexpr size_t kFlagsIndex = 11;
+  static constexpr size_t kAddressCount = 4;
+
+  off_t offset = 0;
+  /// Without the checksum that follows them.
+  std::string bytes;
+};
+
+/// It is at offset 0, or follows a user block whose size is a power of two from 512 on.
+std::optional<Superblock> read_superblock(int descriptor) {
+  for (Superblock block{.bytes = std::string(256, '\0')};
+       ::pread(descriptor, block.bytes.data(), block.bytes.size(), block.offset) > 0;
+       block.offset = std::max<off_t>(2 * block.offset, 512)) {
+    if (block.bytes.starts_with("\x89HDF\r\n\x1a\n")) {
+      const auto address_size = static_cast<uint8_t>(block.bytes[Superblock::kAddressSizeIndex]);
+      block.bytes.resize(Superblock::kFlagsIndex + 1 + Superblock::kAddressCount * address_size);
+      return block.bytes[Superblock::kVersionIndex] == 3 ? std::optional(block) : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+uint8_t read_hdf5_status_flags(int descriptor) {
+  const std::optional<Superblock> block = read_superblock(descriptor);
+  return block ? block->bytes[Superblock::kFlagsIndex] : 0;
+}
+
+bool write_hdf5_status_flags(int descriptor, uint8_t flags) {
+  std::optional<Superblock> block = read_superblock(descriptor);
+  if (!block) {
+    return false;
+  }
+  block->bytes[Superblock::kFlagsIndex] = static_cast<char>(flags);
+  const auto checksum = std::bit_cast<std::array<char, sizeof(uint32_t)>>(compute_checksum(block->bytes));
+  block->bytes.append(checksum.begin(), checksum.end());
+  return ::pwrite(descriptor, block->bytes.data(), block->bytes.size(), block->offset) == std::ssize(block->bytes);
+}
 
 bool flush_hdf5_files(std::set<std::string>& flushed_paths) {
   constexpr int kLocalScope = 0;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +15,7 @@
 #include <utility>
 
 #include "base/file_descriptor.h"
+#include "ipc/unobserved_call.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -57,7 +59,10 @@ bool is_filtered(const OutputStream& stream) {
 void open_node_pipe(const std::string& path, ino_t inode, NodePipe& node_pipe) {
   const FileDescriptor pipe(::open(path.c_str(), O_PATH | O_CLOEXEC));
   if (node_pipe.descriptor < 0 && get_pipe_inode(pipe.get()) == inode) {
-    node_pipe = {::open(fmt::format("/proc/self/fd/{}", pipe.get()).c_str(), O_WRONLY | O_CLOEXEC), inode};
+    // The node would take this open for the program's second stream of its output.
+    const std::string link = fmt::format("/proc/self/fd/{}", pipe.get());
+    node_pipe = {static_cast<int>(ipc::make_unobserved_call(SYS_openat, AT_FDCWD, link.c_str(), O_WRONLY | O_CLOEXEC)),
+                 inode};
   }
 }
 
@@ -81,6 +86,11 @@ void open_node_output_pipes() {
       open_node_pipe(paths[1], node_inodes[1], notice_pipe);
     }
   }
+}
+
+bool is_node_output_pipe(int descriptor) {
+  return descriptor == notice_pipe.descriptor || descriptor == output_streams[0].node_pipe.descriptor ||
+         descriptor == output_streams[1].node_pipe.descriptor;
 }
 
 void bypass_exited_output_filters() {

@@ -6,6 +6,8 @@ namespace floe {
 
 /// Opens the node's pipe for each of stdout and stderr that is another pipe. Not thread-safe.
 void open_node_output_pipes();
+/// Whether `descriptor` is one that `open_node_output_pipes` has opened.
+bool is_node_output_pipe(int descriptor);
 /// Waits up to 1 s for the readers of those other pipes to exit. Then replaces each pipe that has no reader by the
 /// node's, and copies its unread bytes there, and says so on the job's stderr. Async-signal-safe.
 void bypass_exited_output_filters();

@@ -135,6 +135,46 @@ long forward_rename(long old_path, long new_path) {
   return run_library_call({SYS_renameat, {AT_FDCWD, old_path, AT_FDCWD, new_path}});
 }
 
+long forward_symlink(long target, long path) { return run_library_call({SYS_symlinkat, {target, AT_FDCWD, path}}); }
+
+long forward_link(long old_path, long new_path) {
+  return run_library_call({SYS_linkat, {AT_FDCWD, old_path, AT_FDCWD, new_path}});
+}
+
+template <long Flags>
+long forward_chown(long path, long user, long group) {
+  return run_library_call({SYS_fchownat, {AT_FDCWD, path, user, group, Flags}});
+}
+
+long forward_futimens(long descriptor, long times) { return run_library_call({SYS_utimensat, {descriptor, 0, times}}); }
+
+/// Like glibc's, it returns an error number, and on a file system without `fallocate` writes one byte of each block
+/// that may be a hole.
+long forward_posix_fallocate(int descriptor, long offset, long size) {
+  constexpr long kBlockSize = 4096;
+  long result = run_system_call({SYS_fallocate, {descriptor, 0, offset, size}});
+  if (result != -EOPNOTSUPP) {
+    return -result;
+  }
+  if ((::fcntl(descriptor, F_GETFL) & O_APPEND) != 0) {
+    return EBADF;
+  }
+  result = 0;
+  for (long position = offset + (size - 1) % kBlockSize; position < offset + size && result >= 0;
+       position += kBlockSize) {
+    char byte = 0;
+    const auto address = reinterpret_cast<long>(&byte);
+    struct stat status {};
+    result = ::fstat(descriptor, &status) == 0 && position < status.st_size
+                 ? run_system_call({SYS_pread64, {descriptor, address, 1, position}})
+                 : 0;
+    if (result >= 0 && byte == 0) {
+      result = run_system_call({SYS_pwrite64, {descriptor, address, 1, position}});
+    }
+  }
+  return -std::min(result, 0L);
+}
+
 /// Like glibc's, it ignores POSIX_MADV_DONTNEED, passes any other advice to the kernel, and returns an error number.
 long forward_posix_madvise(long address, long size, int advice) {
   return advice == POSIX_MADV_DONTNEED ? 0 : -run_system_call({SYS_madvise, {address, size, advice}});
@@ -198,6 +238,27 @@ Result<> redirect_io_functions() {
       {"unlinkat", &forward_call<SYS_unlinkat, false>},
       {"renameat", &forward_call<SYS_renameat, false>},
       {"renameat2", &forward_call<SYS_renameat2, false>},
+      // These only need to be repeated after EINTR.
+      {"symlink", &forward_symlink},
+      {"symlinkat", &forward_call<SYS_symlinkat, false>},
+      {"link", &forward_link},
+      {"linkat", &forward_call<SYS_linkat, false>},
+      {"chmod", &forward_in_working_directory<SYS_fchmodat>},
+      {"fchmod", &forward_call<SYS_fchmod, false>},
+      {"chown", &forward_chown<0>},
+      {"lchown", &forward_chown<AT_SYMLINK_NOFOLLOW>},
+      {"fchown", &forward_call<SYS_fchown, false>},
+      {"fchownat", &forward_call<SYS_fchownat, false>},
+      {"truncate", &forward_call<SYS_truncate, false>},
+      {"fallocate", &forward_call<SYS_fallocate>},
+      {"posix_fallocate", &forward_posix_fallocate},
+      {"posix_fallocate64", &forward_posix_fallocate},
+      {"utimensat", &forward_call<SYS_utimensat, false>},
+      {"futimens", &forward_futimens},
+      {"mknodat", &forward_call<SYS_mknodat, false>},
+      {"sendfile", &forward_call<SYS_sendfile, false>},
+      {"copy_file_range", &forward_call<SYS_copy_file_range>},
+      {"splice", &forward_call<SYS_splice>},
       {"__xstat", &forward_versioned_stat<0>},
       {"__lxstat", &forward_versioned_stat<AT_SYMLINK_NOFOLLOW>},
       {"__fxstat", &forward_versioned_fstat},

@@ -66,8 +66,10 @@ Result<> flush_open_files(RankControl& control) {
   std::cout.flush();
   std::clog.flush();
   const Result<> streams = flush_c_streams();
-  const FlushedFiles files =
-      get_file_flusher().flush_rank_files();  // Even after a failure, since it may be collective.
+  // Even after a failure, since it may be collective.
+  FlushedFiles files = get_file_flusher().flush_files(FlushOccasion::kRankSave);
+  // No exit follows a save, so a presumed flush is the best that a file can get.
+  files.paths.insert(files.paths.end(), files.presumed_paths.begin(), files.presumed_paths.end());
   ipc::store_flushed_paths(control, files.paths);
   return files.has_unflushed_dataset ? Error{ErrorCode::kSystem, "cannot flush an open NetCDF or HDF5 file"} : streams;
 }
@@ -84,6 +86,7 @@ Result<> complete_save(Rank& rank, std::string_view failure) {
   ipc::increment_and_wake(control.completion_count);
   wait_for_agent(
       control, [&] { return control.release_count == control.completion_count; }, find_mpi_progress_function());
+  get_file_flusher().resume_files();
   if (std::string message = ipc::load_message(control.save_failure); !message.empty()) {
     return Error{control.failure_code, "the save does not count, since " + message};
   }

@@ -189,6 +189,8 @@ void floe_fail_cut_callback(const floe_task* task) {
 
 void floe_set_file_flusher(floe_file_flusher flusher) { floe::get_file_flusher().set_binding_flusher(flusher); }
 
+void floe_set_library_flusher(floe_library_flusher flusher) { floe::get_file_flusher().set_library_flusher(flusher); }
+
 void floe_set_flushed_descriptors(const int* descriptors, size_t count) {
   floe::get_file_flusher().set_flushed_descriptors({descriptors, descriptors == nullptr ? 0 : count});
 }

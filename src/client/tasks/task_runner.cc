@@ -98,7 +98,11 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
   FLOE_RETURN_IF_ERROR(flush_c_streams());  // The node recognizes a repeated header only before the first step.
   for (flush_standard_streams();; request.is_rejoining = true) {
     // A cut may come before the reply.
-    FLOE_RETURN_IF_ERROR(flush_files(!reported_files_.paths.empty() || has_open_datasets()));
+    FLOE_RETURN_IF_ERROR(flush_files(request.is_rejoining ? FlushOccasion::kCut : FlushOccasion::kStepBoundary,
+                                     reported_files_ != FlushedFiles() || has_open_datasets()));
+    if (!request.is_rejoining) {
+      seek_continued_files();
+    }
     const Result<wire::JoinGroupReplyT> reply = task_.client->connection->call<wire::JoinGroupReplyT>(request);
     FLOE_RETURN_IF_ERROR(reply);
     if (reply->must_stop) {
@@ -254,7 +258,7 @@ Result<bool> TaskRunner::run_steps() {
       continue;
     }
     if (*status == Status::kMustFlushFiles) {
-      FLOE_RETURN_IF_ERROR(flush_files(true));
+      FLOE_RETURN_IF_ERROR(flush_files(FlushOccasion::kCut, true));
       continue;
     }
     const Result<wire::StepResult> result = run_step();
@@ -281,6 +285,7 @@ Result<wire::StepResult> TaskRunner::run_step() {
   if (has_callback_failed_) {
     return wire::StepResult::kFailed;
   }
+  file_flusher_.resume_files();
   record_compute_start();
   activity_ = Activity::kInStep;
   const auto result = static_cast<unsigned>(program_.step(&task_, program_.step_data));
@@ -307,13 +312,14 @@ Result<wire::StepResult> TaskRunner::run_step() {
 }
 
 Result<> TaskRunner::run_cut_callback() {
+  FLOE_RETURN_IF_ERROR(flush_files(FlushOccasion::kCut, true));  // The cut may not wait for the callback's end.
   program_.cut_callback(&task_, program_.cut_callback_data);
   return task_.client->connection->call(
       wire::EndCutCallbackRequestT{.token = token_, .has_failed = has_callback_failed_});
 }
 
-Result<> TaskRunner::flush_files(bool must_report) {
-  FlushedFiles files = file_flusher_.flush_files();
+Result<> TaskRunner::flush_files(FlushOccasion occasion, bool must_report) {
+  FlushedFiles files = file_flusher_.flush_files(occasion);
   if (!must_report && files == reported_files_) {
     return Ok{};
   }
@@ -322,7 +328,8 @@ Result<> TaskRunner::flush_files(bool must_report) {
       wire::ReportFlushedFilesRequestT{.token = token_,
                                        .paths = reported_files_.paths,
                                        .has_unflushed_dataset = reported_files_.has_unflushed_dataset,
-                                       .has_hidden_dataset = reported_files_.has_hidden_dataset});
+                                       .has_hidden_dataset = reported_files_.has_hidden_dataset,
+                                       .presumed_paths = reported_files_.presumed_paths});
 }
 
 Result<> TaskRunner::flush_files_after_step() {
@@ -330,7 +337,7 @@ Result<> TaskRunner::flush_files_after_step() {
   const bool must_flush = is_restartable_ && file_flusher_.may_have_files() && Clock::now() >= next_flush_time_;
   if (must_flush) {
     const Clock::time_point start_time = Clock::now();
-    FLOE_RETURN_IF_ERROR(flush_files(false));
+    FLOE_RETURN_IF_ERROR(flush_files(FlushOccasion::kStepBoundary, false));
     next_flush_time_ = std::max(next_flush_time_, start_time - kFlushTimeDivisor * kMaxFlushBurst) +
                        kFlushTimeDivisor * (Clock::now() - start_time);
   }

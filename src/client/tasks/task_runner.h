@@ -53,7 +53,7 @@ class TaskRunner {
   Result<wire::StepResult> run_step();
   Result<> run_cut_callback();
   /// Flushes the files. Unless `must_report`, the node gets no report that equals the last one.
-  Result<> flush_files(bool must_report);
+  Result<> flush_files(FlushOccasion occasion, bool must_report);
   /// Does so after each step of a restartable job, as long as that takes a small part of the time.
   Result<> flush_files_after_step();
   /// Runs `Result<> wait()` as the API function `function_name`.

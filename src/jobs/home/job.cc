@@ -222,6 +222,11 @@ void Job::advance_stopped_job() {
     }));
   }
   if (is_awaiting_processes()) {
+    // A process flushes its files before its callback, for which a cut waits only until the timer expires.
+    if (!is_starting_tasks_ && !callback_timer_.is_pending() && home_.is_holding_job(*record_.request) &&
+        must_close_files() && !is_listing_files_) {
+      close_files().detach();
+    }
     return;
   }
   if (runtime_.is_pause_requested && !runtime_.is_yielded && can_end_processes()) {
@@ -391,6 +396,8 @@ void Job::handle_event(const wire::TaskEventT& event) {
     case wire::TaskEventKind::kFileLogged:
     case wire::TaskEventKind::kCodeLoaded:
     case wire::TaskEventKind::kFileUnflushed:
+    case wire::TaskEventKind::kStartCallRefused:
+    case wire::TaskEventKind::kStepCallRefused:
       handle_file_event(event);
       break;
     case wire::TaskEventKind::kRanksAdvanced:

@@ -1,8 +1,8 @@
 // How a job's home makes each cut hold every record of the tasks' files, and each restore remove the later ones.
 //
-// Before a cut, each process flushes the files that libfloe can flush. The home ends those that have any other file
-// open, which makes any library write its buffers. The cut then stores a FileVersion. The hosts log how to undo each
-// later change, and apply those logs before a restored job starts.
+// Before a cut, each process flushes the files that libfloe can flush. A freeze ends those that have any other file
+// open, which makes any library write its buffers. A checkpoint names that file. The cut then stores a FileVersion. The
+// hosts log how to undo each later change, and apply those logs before a restored job starts.
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -37,6 +37,13 @@ std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& 
                                                                        .home_directory = location.home_directory});
 }
 
+std::string describe_unflushed_files(const std::vector<std::string>& paths, const std::string& job_name) {
+  return fmt::format(
+      "the cut could not close {}, which may lack records of earlier steps: restore an earlier cut, or run "
+      "`floe resume {}` to continue without them",
+      fmt::join(paths, ", "), job_name);
+}
+
 }  // namespace
 
 FileVersion Job::get_write_version() const { return get_file_version() + 1; }
@@ -48,10 +55,25 @@ void Job::handle_file_event(const wire::TaskEventT& event) {
       break;
     case wire::TaskEventKind::kFileUnflushed:
       add_named_files(unflushed_files_, {event.text});
+      if (record_.state == wire::JobState::kRunning && runtime_.next_state != wire::JobState::kFailed) {
+        record_.reason = describe_unflushed_files(unflushed_files_, record_.request->name);
+        runtime_.is_pause_requested = true;
+      }
       [[fallthrough]];
     case wire::TaskEventKind::kFileDamaged:
       spdlog::warn("job {}: {} may lack records", record_.request->name, event.text);
       add_named_files(record_.damaged_files, {event.text});
+      break;
+    case wire::TaskEventKind::kStartCallRefused:
+      // Other tasks may be inside a step, which only their own return can end.
+      if (!is_ending() && (record_.tasks.size() == 1 || is_starting_tasks_)) {
+        record_.reason = fmt::format("{}: fix the cause and run `floe resume {}`", event.text, record_.request->name);
+        runtime_.next_state = wire::JobState::kPaused;
+        break;
+      }
+      [[fallthrough]];
+    case wire::TaskEventKind::kStepCallRefused:
+      output_.append_notice(fmt::format("task {} waits until this is fixed: {}", event.task_index, event.text));
       break;
     case wire::TaskEventKind::kFileUnlogged:
       record_.has_unlogged_files = true;
@@ -160,10 +182,7 @@ void Job::capture_file_version(wire::JobRecordT& record) const {
   if (may_have_buffers_ && record.state == wire::JobState::kRunning && record.step_index > 0) {
     count_probe<"jobs.cut_lacks_file_buffers">();
     record.state = wire::JobState::kPaused;
-    record.reason = fmt::format(
-        "the cut could not close {}, which may lack records of earlier steps: restore an earlier cut, or run "
-        "`floe resume {}` to continue without them",
-        fmt::join(open_files_, ", "), record.request->name);
+    record.reason = describe_unflushed_files(open_files_, record.request->name);
   }
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 /// Bounds the exit of a process whose threads never stop writing.
 constexpr uint32_t kMaxTimeoutCount = 30;
+constexpr Duration kFileEventPollInterval = 1s;
 /// A continued rank that has printed more waits for the next step.
 constexpr size_t kMaxWithheldOutputSize = size_t{1} << 20;
 
@@ -33,12 +34,6 @@ std::string describe_exit(ExitStatus status) {
                                  : fmt::format("was killed by signal {} (SIG{})", status.signal, abbreviation);
 }
 
-wire::JoinGroupReplyT make_stop_reply() {
-  wire::JoinGroupReplyT reply;
-  reply.must_stop = true;
-  return reply;
-}
-
 }  // namespace
 
 bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wire::RunJobRequestT& request,
@@ -51,8 +46,6 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   command.files = files;
   file_version_ = files.version;
   command.files.is_resumed = has_started_;
-  command.files.follows_trial = has_checked_start_;
-  command.files.trial_paths = trial_files_.created_paths;
   command.files.allows_setuid = request.allows_setuid;
   command.files.undo_log_id = request.undo_log_id;
   command.files.submission_unix_seconds = request.submission_unix_seconds;
@@ -85,16 +78,9 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
   callbacks.on_output = [this](bool is_stderr, std::string_view text) { report_output(is_stderr, text); };
   callbacks.on_exit = [this, &launcher, job_id, &request, &files, local_task_count,
                        on_exit = std::move(on_exit)](ExitStatus status) mutable {
-    fails_when_stopped_ |= is_trial_ending_ && !status.is_success();
-    if (is_trial_ending_) {
-      const uint64_t start_change_count = std::exchange(trial_files_, process_->list_open_files({})).start_change_count;
-      trial_files_.is_restart_destructive |= trial_files_.start_change_count != start_change_count;
-    }
     // Only floe_run_task makes a process ignore the node's SIGTERM, and the code before it may run again.
-    if (stage_ == Stage::kStarting && (std::exchange(is_trial_ending_, false) ||
-                                       (status.is_node_exiting && (has_started_ || request.is_restartable) &&
-                                        !std::exchange(is_relaunched_, true)))) {
-      kill_timer_.cancel();
+    if (stage_ == Stage::kStarting && status.is_node_exiting && (has_started_ || request.is_restartable) &&
+        !std::exchange(is_relaunched_, true)) {
       report_file_events();
       process_.reset();
       launch_process(launcher, job_id, request, files, local_task_count, std::move(on_exit));
@@ -103,7 +89,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
     report_exit(status);
     std::exchange(on_exit, nullptr)();
   };
-  callbacks.is_retired = [this] { return stage_ == Stage::kRetired || is_trial_ending_; };
+  callbacks.is_retired = [this] { return stage_ == Stage::kRetired; };
   callbacks.wait_for_capacity = [this] {
     return withheld_output_ && withheld_output_->byte_count > kMaxWithheldOutputSize ? withheld_output_->released.wait()
                                                                                      : reports_.wait_for_capacity();
@@ -114,6 +100,7 @@ bool LocalTask::launch_process(TaskLauncher& launcher, uint64_t job_id, const wi
     return false;
   }
   process_ = *std::move(process);
+  poll_file_events();
   return true;
 }
 
@@ -155,12 +142,28 @@ void LocalTask::report_file_events() {
       }
       continue;
     }
+    if (event.kind == FileEventKind::kCallRefused) {
+      const bool is_in_start = stage_ == Stage::kStarting && has_started_;
+      reports_.push_event(index_,
+                          is_in_start ? wire::TaskEventKind::kStartCallRefused : wire::TaskEventKind::kStepCallRefused,
+                          event.path);
+      continue;
+    }
     const int kind = static_cast<int>(wire::TaskEventKind::kFileOpened) + static_cast<int>(event.kind);
     reports_.push_new_event(index_, static_cast<wire::TaskEventKind>(kind), event.path);
   }
   if (has_open_dataset() && !std::exchange(has_reported_dataset_, true)) {
     reports_.push_event(index_, wire::TaskEventKind::kFileOpened);
   }
+}
+
+void LocalTask::poll_file_events() {
+  event_timer_.start(kFileEventPollInterval, [this] {
+    if (process_) {
+      report_file_events();
+      poll_file_events();
+    }
+  });
 }
 
 bool LocalTask::has_open_dataset() const { return segment_->get_slot(index_).has_open_dataset; }
@@ -173,7 +176,11 @@ void LocalTask::set_file_version(FileVersion version) {
   release_withheld_output();
 }
 
-OpenFiles LocalTask::list_open_files() const {
+bool LocalTask::has_flushed_file(const std::string& path) const {
+  return std::ranges::count(flush_report_.paths, path) + std::ranges::count(flush_report_.presumed_paths, path) > 0;
+}
+
+OpenFiles LocalTask::list_open_files(bool will_end_process) const {
   if (is_rank_) {
     return {};  // A rank flushes its files at each save.
   }
@@ -186,23 +193,34 @@ OpenFiles LocalTask::list_open_files() const {
   const TaskSegment::Slot& slot = segment_->get_slot(index_);
   const bool is_flushed = is_stepping() && slot.has_flushed_files;
   const bool has_dataset = is_flushed ? flush_report_.has_unflushed_dataset : is_stepping() && has_open_dataset();
-  OpenFiles files = process_->list_open_files(is_flushed ? flush_report_.paths : std::vector<std::string>());
+  const bool trusts_presumed_flush = is_flushed && !will_end_process;
+  std::vector<std::string> flushed_paths = is_flushed ? flush_report_.paths : std::vector<std::string>();
+  if (trusts_presumed_flush) {
+    std::ranges::copy(flush_report_.presumed_paths, std::back_inserter(flushed_paths));
+  }
+  OpenFiles files = process_->list_open_files(flushed_paths);
+  // After a flush, a file is unflushed only for a reason, unless the step that is running has opened it.
+  const bool is_in_step = segment_->load_position(index_).state() == wire::TaskState::kRunning;
+  files.may_have_buffers |=
+      ((is_flushed && !is_in_step) || (is_stepping() && slot.has_cpp_stream)) &&
+      std::ranges::any_of(files.paths, [](const std::string& path) { return path != "/dev/stdout"; });
+  std::ranges::copy(files.mapped_paths, std::back_inserter(trusts_presumed_flush ? files.flushed_paths : files.paths));
   if (files.paths.empty() && has_dataset) {
     files.paths.push_back(working_directory_ + "/");
   }
-  files.is_restart_destructive |= files.needs_trial || trial_files_.is_restart_destructive ||
-                                  (is_flushed ? flush_report_.has_hidden_dataset : has_dataset) ||
-                                  (fails_when_stopped_ && std::ranges::any_of(files.paths, is_gzip_file));
-  files.may_have_buffers |=
-      !files.paths.empty() && !files.are_all_recreated && (has_dataset || (is_stepping() && slot.has_cpp_stream));
+  files.may_have_buffers |= has_dataset;
+  // A process that a move has started, and that has run no step, has not flushed for a cut.
+  files.is_restart_destructive = is_admitted_ && (files.is_restart_destructive || has_dataset);
   return files;
 }
 
+// A process flushes before its cut callback, so one report serves both requests.
 void LocalTask::start_flush() {
-  if (is_stepping() && !join_ && !flush_deadline_ && !segment_->get_slot(index_).has_flushed_files &&
+  TaskSegment::Slot& slot = segment_->get_slot(index_);
+  if (is_stepping() && !join_ && !flush_deadline_ && !(is_in_cut_callback_ && slot.has_flushed_files) &&
       !list_open_files().paths.empty()) {
     flush_deadline_ = clock_.now() + kFileClosingTimeout;
-    segment_->get_slot(index_).must_flush_files = true;
+    slot.must_flush_files = true;
     segment_->wake_tasks(TaskSegment::get_wake_mask(index_));
   }
 }
@@ -210,6 +228,9 @@ void LocalTask::start_flush() {
 void LocalTask::record_flush(wire::ReportFlushedFilesRequestT report) {
   if (!report.paths.empty()) {
     count_probe<"jobs.files_flushed">();
+  }
+  if (report.has_hidden_dataset) {
+    reports_.push_new_event(index_, wire::TaskEventKind::kFileContinuable, kHiddenDatasetKey);
   }
   flush_report_ = std::move(report);
   flush_deadline_.reset();
@@ -221,6 +242,9 @@ void LocalTask::record_flush(wire::ReportFlushedFilesRequestT report) {
 // A process that has closed its files may linger, as one does whose thread outlives floe_run_task.
 void LocalTask::start_kill_timer(Duration idle_time) {
   kill_timer_.start(kExitTimeout, [this, idle_time, write_count = process_->get_file_write_count()] {
+    if (!closing_files_.paths.empty() && !cluster_.has_lease()) {
+      return start_kill_timer();
+    }
     const Duration new_idle_time =
         process_->get_file_write_count() == write_count ? idle_time + kExitTimeout : Duration();
     if (new_idle_time > Duration() && !has_open_dataset() && process_->list_open_files({}).paths.empty()) {
@@ -249,16 +273,28 @@ void LocalTask::retire_process(bool must_kill) {
   }
   stage_ = Stage::kRetired;
   if (join_ && !must_kill) {
-    std::exchange(join_, {})->reply.set(make_stop_reply());
+    std::exchange(join_, {})->reply.set(stop_process());
   }
+}
+
+// The exit of a process with an unflushed C++ stream writes records, which no observer could tell from a trailer.
+wire::JoinGroupReplyT LocalTask::stop_process() {
+  if (process_ && !segment_->get_slot(index_).has_cpp_stream) {
+    process_->mark_stopped();
+  }
+  wire::JoinGroupReplyT reply;
+  reply.must_stop = true;
+  return reply;
 }
 
 void LocalTask::report_exit(ExitStatus status) {
   release_withheld_output();
   report_file_events();
   for (const std::string& path : closing_files_.paths) {
-    if (status.signal != 0 || status.has_killed_filter || (!status.is_success() && is_gzip_file(path))) {
-      reports_.push_event(index_, wire::TaskEventKind::kFileUnflushed, path);
+    const bool is_flushed = has_flushed_file(path) || !is_admitted_ || path == "/dev/stdout";
+    if (status.signal != 0 || status.has_killed_filter || (!status.is_success() && is_gzip_file(path) && !is_flushed)) {
+      reports_.push_event(index_, is_flushed ? wire::TaskEventKind::kFileDamaged : wire::TaskEventKind::kFileUnflushed,
+                          path);
     }
   }
   // The next process of a stopped task starts its helpers again, but nothing replaces the data in a filter.
@@ -349,25 +385,13 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
     report_file_events();
   }
   if (stage_ == Stage::kRetired) {
-    return make_stop_reply();
+    return stop_process();
   }
   if (stage_ != (request.is_rejoining ? Stage::kStepping : Stage::kStarting) || join_ ||
       segment_->load_position(index_).state() != wire::TaskState::kJoining) {
     return make_error(ErrorCode::kInvalidArgument, "floe_run_task was already called for task {}", index_);
   }
   flush_deadline_.reset();
-  // A checkpoint replaces a process that has an unflushed file, if the next one continues it. A trial costs no record.
-  if (stage_ == Stage::kStarting && process_ && !is_rank_ && !std::exchange(has_checked_start_, true)) {
-    const OpenFiles files = process_->list_open_files(flush_report_.paths);
-    if (!files.paths.empty() && files.needs_trial && !files.is_restart_destructive) {
-      is_trial_ending_ = true;
-      trial_files_ = files;
-      kill_timer_.start(kFileClosingTimeout, [this] { process_->kill(); });
-    }
-  }
-  if (is_trial_ending_) {
-    return make_stop_reply();
-  }
   stage_ = Stage::kStepping;
   client_ = client;
   if (process_) {
@@ -398,6 +422,7 @@ void LocalTask::admit_process(std::span<const uint32_t> neighbors, bool has_remo
   reply.has_neighbors = join_->request.has_neighbors;
   reply.leader_tasks = leader_tasks;
   reply.is_restartable = is_restartable_;
+  is_admitted_ = true;
   std::exchange(join_, {})->reply.set(std::move(reply));
 }
 
@@ -471,6 +496,7 @@ void LocalTask::start_cut_callback() {
   if (has_cut_callback_ && stage_ == Stage::kStepping && !join_ &&
       segment_->load_position(index_).state() != wire::TaskState::kJoining &&
       !std::exchange(is_in_cut_callback_, true)) {
+    segment_->get_slot(index_).has_flushed_files = false;
     segment_->get_slot(index_).must_run_callback = true;
     segment_->wake_tasks(TaskSegment::get_wake_mask(index_));
   }

@@ -5,6 +5,7 @@
 
 #include "env/task_launcher.h"
 #include "jobs/host/report_queue.h"
+#include "jobs/job_cluster.h"
 #include "sync/task_segment.h"
 
 namespace floe {
@@ -17,11 +18,14 @@ class LocalTask {
   /// The same for one that has files open, from its last write to a file.
   static constexpr Duration kFileClosingTimeout = 10s;
 
-  /// `token` identifies the process in its requests. `reports` outlives this object.
-  LocalTask(Clock& clock, ReportQueue& reports, NodeId node, const wire::AssignedTask& task, uint64_t token)
+  /// `token` identifies the process in its requests. `cluster` and `reports` outlive this object.
+  LocalTask(Clock& clock, const JobCluster& cluster, ReportQueue& reports, NodeId node, const wire::AssignedTask& task,
+            uint64_t token)
       : clock_(clock),
+        cluster_(cluster),
         reports_(reports),
         kill_timer_(clock),
+        event_timer_(clock),
         node_(node),
         index_(task.index()),
         token_(token),
@@ -44,8 +48,9 @@ class LocalTask {
   void drain_output();
   /// Also ends the withholding of a continued rank's output.
   void set_file_version(FileVersion version);
-  /// Empty unless the task has begun its steps and may run another.
-  OpenFiles list_open_files() const;
+  /// Empty unless the task has begun its steps and may run another. `will_end_process`: the caller ends the process
+  /// for any unflushed file, so a presumed flush does not count.
+  OpenFiles list_open_files(bool will_end_process = false) const;
   /// Asks the process, which is between two steps, to flush its open files.
   void start_flush();
   void record_flush(wire::ReportFlushedFilesRequestT report);
@@ -103,19 +108,26 @@ class LocalTask {
   void mark_joined();
   void mark_done();
   bool has_open_dataset() const;
+  /// Whether the last report of the process has `path` as flushed or presumably flushed.
+  bool has_flushed_file(const std::string& path) const;
+  wire::JoinGroupReplyT stop_process();
   /// `idle_time` has passed since the last write to a file.
   void start_kill_timer(Duration idle_time = {});
   void report_output(bool is_stderr, std::string_view text);
   void release_withheld_output();
   void report_file_events();
+  /// A process whose call is refused reaches no step boundary, at which its events would be reported.
+  void poll_file_events();
   void report_exit(ExitStatus status);
   void report_failure(std::string_view cause);
   /// Lets the observer of the process's files read the step index in `segment_`.
   void update_step_reader();
 
   Clock& clock_;
+  const JobCluster& cluster_;
   ReportQueue& reports_;
   Timer kill_timer_;
+  Timer event_timer_;
   NodeId node_;
   uint32_t index_;
   uint64_t token_;
@@ -130,12 +142,8 @@ class LocalTask {
   bool is_in_cut_callback_ = false;
   bool has_callback_failed_ = false;
   bool is_restartable_ = false;
-  bool has_checked_start_ = false;
-  /// The process was told to stop before its first step, and another starts once it has exited.
-  bool is_trial_ending_ = false;
-  bool fails_when_stopped_ = false;
-  /// What that process had done when it was told to stop, and then when it exited.
-  OpenFiles trial_files_;
+  /// The process may have run a step.
+  bool is_admitted_ = false;
   wire::ReportFlushedFilesRequestT flush_report_;
   /// Set while the process owes a report.
   std::optional<TimePoint> flush_deadline_;

@@ -95,8 +95,9 @@ Future<> TaskGroup::assign_tasks(NodeId home, wire::AssignTasksRequestT assignme
                         ? previous_tasks.extract(found)
                         : Tasks::node_type();
     std::unique_ptr<LocalTask>& task = tasks_[assigned.index()];
-    task = previous ? std::move(previous.mapped())
-                    : std::make_unique<LocalTask>(clock_, reports_, messenger_.get_self(), assigned, random_());
+    task = previous
+               ? std::move(previous.mapped())
+               : std::make_unique<LocalTask>(clock_, cluster_, reports_, messenger_.get_self(), assigned, random_());
     task->assign_slot(segment_, assigned);
   }
   for (auto& [index, task] : previous_tasks) {
@@ -251,7 +252,7 @@ Future<wire::ListOpenFilesReplyT> TaskGroup::list_open_files(bool must_flush) {
   wire::ListOpenFilesReplyT reply;
   for (const Tasks* tasks : {&tasks_, &retired_tasks_}) {
     for (const auto& [index, task] : *tasks) {
-      const OpenFiles files = task->list_open_files();
+      const OpenFiles files = task->list_open_files(must_flush && !cluster_.is_holding_for_checkpoint());
       add_named_files(reply.flushed_paths, files.flushed_paths);
       if (!files.paths.empty()) {
         reply.tasks.push_back(index);
@@ -260,6 +261,9 @@ Future<wire::ListOpenFilesReplyT> TaskGroup::list_open_files(bool must_flush) {
         reply.may_have_buffers |= files.may_have_buffers;
       }
     }
+  }
+  if (must_flush) {
+    co_await flush_output();  // The cut needs the FileEvents of the flush, which may have been a file's first write.
   }
   co_return std::move(reply);
 }

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <linux/audit.h>
 #include <linux/falloc.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -17,7 +19,9 @@
 #include <climits>
 #include <cstddef>
 #include <cstring>
+#include <span>
 
+#include "ipc/file_calls.h"
 #include "ipc/unobserved_call.h"
 
 namespace floe {
@@ -27,21 +31,13 @@ using Kind = FileCall::Kind;
 
 #if defined(__x86_64__)
 constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_X86_64;
-constexpr auto kLegacyCalls =
-    std::to_array<uint32_t>({SYS_open, SYS_creat, SYS_unlink, SYS_rename, SYS_rmdir, SYS_mkdir, SYS_mknod, SYS_symlink,
-                             SYS_link, SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes});
 #else
 constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_AARCH64;
-constexpr std::array<uint32_t, 0> kLegacyCalls{};
 #endif
-/// SYS_fchmodat2 of Linux 6.6.
-constexpr uint32_t kChangeModeCall = 452;
-constexpr auto kFileCalls = std::to_array<uint32_t>(
-    {SYS_write,     SYS_openat,    SYS_openat2,   SYS_pwrite64,        SYS_writev,        SYS_pwritev,
-     SYS_pwritev2,  SYS_sendfile,  SYS_splice,    SYS_copy_file_range, SYS_ftruncate,     SYS_truncate,
-     SYS_fallocate, SYS_unlinkat,  SYS_renameat,  SYS_renameat2,       SYS_execve,        SYS_mkdirat,
-     SYS_mknodat,   SYS_symlinkat, SYS_linkat,    SYS_fchmod,          SYS_fchmodat,      kChangeModeCall,
-     SYS_fchown,    SYS_fchownat,  SYS_utimensat, SYS_io_setup,        SYS_io_uring_setup});
+/// The calls of i386 and of 32-bit ARM with which a program begins to change a file: write, open, creat, link, unlink,
+/// rename, mkdir, rmdir, symlink, the truncations, writev, pwrite64, and then those of each that take a directory.
+constexpr auto kForeignFileCalls = std::to_array<uint32_t>(
+    {4, 5, 8, 9, 10, 38, 39, 40, 83, 92, 93, 193, 194, 146, 181, 295, 296, 301, 302, 353, 322, 323, 328, 329, 382});
 
 /// No single call transfers more.
 constexpr uint64_t kMaxTransferSize = INT_MAX;
@@ -69,6 +65,7 @@ class ArgumentReader {
   uint64_t get_number(size_t index) const { return arguments_[index]; }
   int get_integer(size_t index) const { return static_cast<int>(arguments_[index]); }
   bool is_valid() const { return is_valid_; }
+  bool is_denied() const { return is_denied_; }
 
   template <typename Value>
   Value read_value(size_t index) {
@@ -91,7 +88,7 @@ class ArgumentReader {
   }
 
   /// Arguments 1 and 2 are an array of iovec and its length.
-  std::vector<iovec> read_segments() const {
+  std::vector<iovec> read_segments() {
     std::vector<iovec> segments(std::clamp(get_integer(2), 0, IOV_MAX));
     read_memory(1, segments.data(), segments.size() * sizeof(iovec));
     return segments;
@@ -102,15 +99,18 @@ class ArgumentReader {
 
  private:
   /// Returns the bytes that precede the first unreadable page, or -1.
-  ssize_t read_memory(size_t index, void* destination, size_t size) const {
+  ssize_t read_memory(size_t index, void* destination, size_t size) {
     const iovec local{destination, size};
     const iovec remote{reinterpret_cast<void*>(arguments_[index]), size};
-    return ::process_vm_readv(thread_id_, &local, 1, &remote, 1, 0);
+    const ssize_t read_size = ::process_vm_readv(thread_id_, &local, 1, &remote, 1, 0);
+    is_denied_ |= read_size < 0 && errno == EPERM;
+    return read_size;
   }
 
   const __u64* arguments_;
   pid_t thread_id_;
   bool is_valid_ = true;
+  bool is_denied_ = false;
 };
 
 FileCall make_write(int descriptor, std::optional<uint64_t> offset, uint64_t size, int flags = 0) {
@@ -171,6 +171,26 @@ FileCall decode_allocation(const ArgumentReader& reader) {
                                                                                     : FileCall::Contents::kUnchanged};
 }
 
+FileCall decode_clone(ArgumentReader& reader) {
+  const file_clone_range range = static_cast<uint32_t>(reader.get_number(1)) == FICLONE
+                                     ? file_clone_range{.src_fd = reader.get_integer(2)}
+                                     : reader.read_value<file_clone_range>(2);
+  return {.kind = Kind::kWrite,
+          .descriptor = reader.get_integer(0),
+          .offset = range.dest_offset,
+          .size = range.src_length == 0 ? INT64_MAX : range.src_length,
+          .source_descriptor = static_cast<int>(range.src_fd),
+          .source_offset = range.src_offset,
+          .is_clone = true};
+}
+
+/// Jumps to the second instruction after these if the loaded value is one of `numbers`.
+void add_comparisons(std::span<const uint32_t> numbers, std::vector<sock_filter>& instructions) {
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    instructions.push_back({BPF_JMP | BPF_JEQ, static_cast<uint8_t>(numbers.size() - index), 0, numbers[index]});
+  }
+}
+
 FileCall decode_arguments(int number, ArgumentReader& reader) {
   const int descriptor = reader.get_integer(0);
   switch (number) {
@@ -216,7 +236,7 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
       return {.kind = Kind::kSetAttributes, .descriptor = descriptor};
     case SYS_fchmodat:
       return decode_attribute_change(reader, 0);
-    case kChangeModeCall:
+    case ipc::kChangeModeCall:
     case SYS_utimensat:
       return decode_attribute_change(reader, reader.get_integer(3));
     case SYS_fchownat:
@@ -267,7 +287,10 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
       return {.kind = Kind::kMap,
               .descriptor = reader.get_integer(4),
               .offset = reader.get_number(5),
-              .size = reader.get_number(1)};
+              .size = reader.get_number(1),
+              .is_read_only = (reader.get_integer(2) & PROT_WRITE) == 0};
+    case SYS_ioctl:
+      return decode_clone(reader);
     default:
       return {};
   }
@@ -278,24 +301,30 @@ FileCall decode_arguments(int number, ArgumentReader& reader) {
 CallFilter::CallFilter() {
   constexpr sock_filter kAllow{BPF_RET, 0, 0, SECCOMP_RET_ALLOW};
   constexpr sock_filter kNotify{BPF_RET, 0, 0, SECCOMP_RET_USER_NOTIF};
-  // Of all mappings, only a shared and writable one of a file changes that file.
+  constexpr sock_filter kLoadNumber{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)};
   instructions_ = {{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, arch)},
-                   {BPF_JMP | BPF_JEQ, 1, 0, kNativeArchitecture},
-                   kAllow,
-                   {BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
-                   {BPF_JMP | BPF_JEQ, 0, 7, SYS_mmap},
-                   load_argument(2),
-                   {BPF_JMP | BPF_JSET, 0, 4, PROT_WRITE},
-                   load_argument(3),
-                   {BPF_JMP | BPF_JSET, 2, 0, MAP_ANONYMOUS},
-                   {BPF_JMP | BPF_JSET, 0, 1, MAP_SHARED},
-                   kNotify,
-                   kAllow};
-  std::vector<uint32_t> numbers(kFileCalls.begin(), kFileCalls.end());
-  numbers.insert(numbers.end(), kLegacyCalls.begin(), kLegacyCalls.end());
-  for (size_t index = 0; index < numbers.size(); ++index) {
-    instructions_.push_back({BPF_JMP | BPF_JEQ, static_cast<uint8_t>(numbers.size() - index), 0, numbers[index]});
-  }
+                   {BPF_JMP | BPF_JEQ, kForeignFileCalls.size() + 3, 0, kNativeArchitecture},
+                   kLoadNumber};
+  add_comparisons(kForeignFileCalls, instructions_);
+  // Of all mappings, only a shared one of a file can change that file.
+  instructions_.insert(instructions_.end(), {kAllow,
+                                             kNotify,
+                                             kLoadNumber,
+                                             {BPF_JMP | BPF_JEQ, 0, 5, SYS_mmap},
+                                             load_argument(3),
+                                             {BPF_JMP | BPF_JSET, 2, 0, MAP_ANONYMOUS},
+                                             {BPF_JMP | BPF_JSET, 0, 1, MAP_SHARED},
+                                             kNotify,
+                                             kAllow,
+                                             {BPF_JMP | BPF_JEQ, 0, 5, SYS_ioctl},
+                                             load_argument(1),
+                                             {BPF_JMP | BPF_JEQ, 2, 0, FICLONE},
+                                             {BPF_JMP | BPF_JEQ, 1, 0, FICLONERANGE},
+                                             kAllow,
+                                             kNotify});
+  std::vector<uint32_t> numbers(ipc::kFileCalls.begin(), ipc::kFileCalls.end());
+  numbers.insert(numbers.end(), ipc::kLegacyFileCalls.begin(), ipc::kLegacyFileCalls.end());
+  add_comparisons(numbers, instructions_);
   // The remaining instructions compare the sixth argument with ipc::make_unobserved_marker.
   instructions_.insert(instructions_.end(), {kAllow,
                                              load_argument(0),
@@ -334,7 +363,8 @@ void CallFilter::install_filter(int socket, bool may_disable_setuid) const {
 }
 
 bool is_observed_call(int64_t number) {
-  return number == SYS_mmap || std::ranges::count(kFileCalls, number) + std::ranges::count(kLegacyCalls, number) > 0;
+  return number == SYS_mmap ||
+         std::ranges::count(ipc::kFileCalls, number) + std::ranges::count(ipc::kLegacyFileCalls, number) > 0;
 }
 
 FileDescriptor receive_listener(int socket) {
@@ -366,9 +396,19 @@ std::optional<std::string> read_written_bytes(const FileCall& call, uint64_t pos
 }
 
 FileCall decode_file_call(const seccomp_notif& notification) {
+  const auto thread_id = static_cast<pid_t>(notification.pid);
+  if (notification.data.arch != kNativeArchitecture) {
+    return {.kind = Kind::kUnobservable, .thread_id = thread_id};
+  }
   ArgumentReader reader(notification);
   FileCall call = decode_arguments(notification.data.nr, reader);
-  call.thread_id = static_cast<pid_t>(notification.pid);
+  call.thread_id = thread_id;
+  const bool is_read = call.kind == Kind::kExecute ||
+                       (call.kind == Kind::kOpen && (call.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY &&
+                        notification.data.nr != SYS_openat2);
+  if (reader.is_denied() && !is_read) {
+    return {.kind = Kind::kUnobservable, .thread_id = thread_id};
+  }
   return reader.is_valid() ? call : FileCall();
 }
 

@@ -38,7 +38,9 @@ struct FileCall {
     kCreate,
     kSetAttributes,
     kSetUpAio,
-    kSetUpRing
+    kSetUpRing,
+    /// It may change a file, but the caller is not dumpable or has another architecture.
+    kUnobservable
   };
   /// What a kWrite puts into its range.
   enum class Contents : uint8_t { kData, kZeros, kUnchanged, kUnknown };
@@ -63,6 +65,10 @@ struct FileCall {
   /// Absent if it uses that descriptor's position.
   std::optional<uint64_t> source_offset;
   Contents contents = Contents::kData;
+  /// The kWrite is FICLONE or FICLONERANGE, which most file systems refuse.
+  bool is_clone = false;
+  /// The kMap can change its file only after an `mprotect`.
+  bool is_read_only = false;
   /// The data of a write in the caller's memory.
   std::vector<iovec> segments;
 };

@@ -9,6 +9,9 @@
 
 #include <algorithm>
 #include <array>
+#include <condition_variable>
+#include <deque>
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -16,12 +19,17 @@
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
 #include "linux/disk/file_system_sync.h"
+#include "linux/files/shared_mappings.h"
 #include "linux/isolated_thread.h"
 
 namespace floe {
 namespace {
 
 constexpr Duration kLeasePollInterval = 10ms;
+constexpr std::string_view kFuseDevicePath = "/dev/fuse";
+/// The first attempts of a call may fail because another task has just replaced the file.
+constexpr int kQuickAttemptCount = 5;
+constexpr Duration kRefusedCallRetryInterval = 1s;
 /// The undo log is written back once the task has made no call for this long.
 constexpr Duration kWritebackDelay = 5ms;
 /// SECCOMP_IOCTL_NOTIF_SET_FLAGS and SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP of Linux 6.6: the caller and the observer hand
@@ -55,8 +63,8 @@ void answer_call(int listener, const seccomp_notif& notification, const FileCall
   seccomp_notif_resp response{.id = notification.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
   if (result.error_number != 0) {
     response = {.id = notification.id, .error = -result.error_number};
-  } else if (result.byte_count > 0) {
-    response = {.id = notification.id, .val = static_cast<int64_t>(result.byte_count)};
+  } else if (result.value) {
+    response = {.id = notification.id, .val = static_cast<int64_t>(*result.value)};
   } else if (result.descriptor) {
     const seccomp_notif_addfd request{.id = notification.id,
                                       .flags = SECCOMP_ADDFD_FLAG_SEND,
@@ -70,24 +78,110 @@ void answer_call(int listener, const seccomp_notif& notification, const FileCall
   ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
 
-void serve_calls(int listener, const ipc::SharedLease& lease, FileCallHandler& handler) {
-  ::ioctl(listener, kSetListenerFlags, kSynchronousWakeUp);
-  for (pollfd request{.fd = listener, .events = POLLIN}; (request.revents & (POLLHUP | POLLNVAL)) == 0;) {
-    seccomp_notif notification{};
-    if (::poll(&request, 1, kWritebackDelay / 1ms) == 0) {
-      handler.start_log_writeback();
-      ::poll(&request, 1, -1);
-    }
-    if ((request.revents & POLLIN) == 0 || ::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &notification) != 0 ||
-        !wait_for_lease(listener, notification, lease)) {
-      continue;
-    }
+/// A call whose bytes cannot be kept waits, until they can or its caller is killed. Returns whether the call opens the
+/// device of FUSE.
+bool serve_call(int listener, const seccomp_notif& notification, const ipc::SharedLease& lease,
+                FileCallHandler& handler, TaskFileState& state) {
+  for (int attempt_count = 1; wait_for_lease(listener, notification, lease); ++attempt_count) {
     const FileCall call = decode_file_call(notification);
-    const CallResult result = handler.handle_call(call);
-    if (wait_for_lease(listener, notification, lease)) {
-      answer_call(listener, notification, call, result);
+    const Result<CallResult> result = handler.handle_call(call);
+    if (result) {
+      if (wait_for_lease(listener, notification, lease)) {
+        answer_call(listener, notification, call, *result);
+      }
+      return call.kind == FileCall::Kind::kOpen && call.path.name == kFuseDevicePath;
+    }
+    if (attempt_count == kQuickAttemptCount) {
+      state.add_event(FileEventKind::kCallRefused, result.error().message);
+    }
+    std::this_thread::sleep_for(attempt_count < kQuickAttemptCount ? kLeasePollInterval : kRefusedCallRetryInterval);
+    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_ID_VALID, &notification.id) != 0) {
+      break;
     }
   }
+  return false;
+}
+
+/// Returns nothing once the task has no process. Calls `on_idle` when no call has come for kWritebackDelay.
+std::optional<seccomp_notif> receive_call(int listener, const std::function<void()>& on_idle) {
+  for (pollfd request{.fd = listener, .events = POLLIN}; (request.revents & (POLLHUP | POLLNVAL)) == 0;) {
+    if (::poll(&request, 1, kWritebackDelay / 1ms) == 0) {
+      on_idle();
+      ::poll(&request, 1, -1);
+    }
+    if (seccomp_notif notification{};
+        (request.revents & POLLIN) != 0 && ::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &notification) == 0) {
+      return notification;
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_fuse_server(pid_t thread_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (std::error_code ignored; std::filesystem::read_symlink(entry->path(), ignored) == kFuseDevicePath) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// The handler may wait for a FUSE server of the task itself, so a second thread receives the calls and lets those of
+/// the server continue. The changes to the server's files are logged where the task makes them, on the mount.
+void serve_calls_beside_fuse(int listener, const ipc::SharedLease& lease, FileCallHandler& handler,
+                             TaskFileState& state) {
+  std::mutex mutex;
+  std::condition_variable queued;
+  std::deque<std::optional<seccomp_notif>> notifications;
+  std::thread receiver = create_thread([&] {
+    for (bool has_ended = false; !has_ended;) {
+      const std::optional<seccomp_notif> notification = receive_call(listener, [] {});
+      has_ended = !notification;
+      if (has_ended || !is_fuse_server(static_cast<pid_t>(notification->pid))) {
+        const std::scoped_lock lock(mutex);
+        notifications.push_back(notification);
+        queued.notify_one();
+      } else if (wait_for_lease(listener, *notification, lease)) {
+        answer_call(listener, *notification, {}, {});
+      }
+    }
+  });
+  while (true) {
+    std::unique_lock lock(mutex);
+    if (!queued.wait_for(lock, kWritebackDelay, [&] { return !notifications.empty(); })) {
+      lock.unlock();
+      handler.start_log_writeback();
+      lock.lock();
+      queued.wait(lock, [&] { return !notifications.empty(); });
+    }
+    const std::optional<seccomp_notif> notification = notifications.front();
+    notifications.pop_front();
+    lock.unlock();
+    if (!notification) {
+      return receiver.join();
+    }
+    serve_call(listener, *notification, lease, handler, state);
+  }
+}
+
+void serve_calls(int listener, const ipc::SharedLease& lease, FileCallHandler& handler, TaskFileState& state) {
+  ::ioctl(listener, kSetListenerFlags, kSynchronousWakeUp);
+  const std::function<void()> start_writeback = [&] { handler.start_log_writeback(); };
+  while (const std::optional<seccomp_notif> notification = receive_call(listener, start_writeback)) {
+    if (serve_call(listener, *notification, lease, handler, state)) {
+      return serve_calls_beside_fuse(listener, lease, handler, state);
+    }
+  }
+}
+
+/// Whether the descriptor `link`, as /proc/ID/fd/NUMBER, belongs to a program that compresses its stdin.
+bool is_compressor_output(const std::filesystem::path& link) {
+  constexpr auto kCompressors = std::to_array<std::string_view>({"gzip", "pigz", "bzip2", "pbzip2", "xz", "zstd"});
+  std::string name;
+  std::ifstream(link.parent_path().parent_path() / "comm") >> name;
+  return std::ranges::count(kCompressors, name) > 0;
 }
 
 /// Whether the thread has a second descriptor of its stdout or stderr.
@@ -130,7 +224,7 @@ std::function<void()> FileObserver::get_child_setup() const {
 }
 
 void FileObserver::start_observing(pid_t process_id, const MappingLease& lease, std::filesystem::path undo_directory) {
-  process_id_ = process_id;
+  state_->process_id = process_id;
   child_socket_.reset();
   const FileDescriptor socket = std::move(node_socket_);
   // After vfork, the child has sent its listener or closed its socket. ThreadSanitizer uses fork, and then this waits.
@@ -151,7 +245,7 @@ void FileObserver::start_observing(pid_t process_id, const MappingLease& lease, 
     isolation->set_value();
     if (is_isolated && mapping) {
       FileCallHandler handler(command, undo_directory, *state);
-      serve_calls(listener.get(), *mapping, handler);
+      serve_calls(listener.get(), *mapping, handler, *state);
     }
   }).detach();
   isolation->get_future().wait();
@@ -172,13 +266,16 @@ std::vector<FileEvent> FileObserver::take_events() {
 }
 
 OpenFiles FileObserver::list_open_files(const std::vector<std::string>& flushed_paths) const {
-  OpenFiles files{.is_restart_destructive = state_->has_destructive_start};
+  OpenFiles files{.is_restart_destructive = state_->has_own_files};
   const std::scoped_lock lock(state_->mutex);
-  files.start_change_count = state_->start_change_count;
-  files.created_paths.assign(state_->untested_paths.begin(), state_->untested_paths.end());
-  for (const auto& [path, link] : list_writable_files({process_id_})) {
+  for (SharedMapping& mapping : update_shared_mappings(state_->mapper_by_inode, state_->process_id)) {
+    if (is_job_file(mapping.path, working_directory_)) {
+      files.mapped_paths.push_back(std::move(mapping.path));
+    }
+  }
+  for (const auto& [path, link] : list_writable_files({state_->process_id})) {
     struct statx status {};
-    if (is_job_file(path) &&
+    if (is_job_file(path, working_directory_) &&
         ::statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) == 0 &&
         S_ISREG(status.stx_mode)) {
       const auto known = state_->path_by_inode.find(status.stx_ino);
@@ -189,34 +286,22 @@ OpenFiles FileObserver::list_open_files(const std::vector<std::string>& flushed_
         state_->events.push_back({FileEventKind::kContinuable, path});
         state_->has_events = true;
       }
-      const bool is_recreated = state_->recreated_paths.contains(path);
-      files.is_restart_destructive |= is_recreated || !state_->continuable_paths.contains(name);
-      files.needs_trial |=
-          state_->untested_paths.contains(path) || (is_first_process_ && state_->zlib_paths.contains(path));
+      if (std::ranges::count(files.mapped_paths, path) > 0) {
+        continue;
+      }
       if (std::ranges::count(flushed_paths, path) > 0) {
         files.flushed_paths.push_back(name);
         continue;
       }
       files.paths.push_back(name);
-      files.are_all_recreated = is_recreated && (files.are_all_recreated || files.paths.size() == 1);
-      files.may_have_buffers |= !is_recreated && may_buffer_records(path, link);
+      files.is_restart_destructive |= !is_compressor_output(link);
+      const bool is_new = state_->created_paths.contains(path) && state_->step_reader &&
+                          state_->step_reader() == state_->creation_step_index;
+      files.may_have_buffers |= !is_new && may_buffer_records(path, link);
     }
   }
-  // A mapping outlasts its descriptor, and may outlast its thread.
-  std::erase_if(state_->mapper_by_path, [this](const auto& entry) {
-    return !has_mapping(fmt::format("/proc/{}", entry.second), entry.first) &&
-           !has_mapping(fmt::format("/proc/{}", process_id_), entry.first);
-  });
-  for (const auto& [path, thread_id] : state_->mapper_by_path) {
-    files.paths.push_back(path);
-    files.is_restart_destructive |= state_->recreated_paths.contains(path) || !state_->continuable_paths.contains(path);
-    files.needs_trial |= state_->untested_paths.contains(path);
-  }
-  // A wrapper script continues once the program has exited.
-  files.needs_trial |=
-      is_first_process_ && !files.paths.empty() && !has_mapping(fmt::format("/proc/{}", process_id_), "/libfloe.so");
   std::erase_if(state_->output_opener_ids, [](pid_t thread_id) { return !has_second_output_stream(thread_id); });
-  if (!state_->output_opener_ids.empty()) {
+  if (!state_->output_opener_ids.empty() && std::ranges::count(flushed_paths, "/dev/stdout") == 0) {
     files.paths.emplace_back("/dev/stdout");
   }
   return files;

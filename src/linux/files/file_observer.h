@@ -30,6 +30,7 @@ class FileObserver {
   // As in TaskProcess.
   void set_file_version(FileVersion version) { state_->version = version; }
   void mark_started() { state_->mark_started(); }
+  void mark_stopped() { state_->is_stopped = true; }
   void set_step_reader(std::function<uint64_t()> read_step_index);
   uint64_t get_write_count() const { return state_->write_count; }
   std::vector<FileEvent> take_events();
@@ -37,15 +38,15 @@ class FileObserver {
 
  private:
   explicit FileObserver(TaskCommand command)
-      : command_(std::move(command)), is_first_process_(!command_.files.is_resumed && !command_.files.follows_trial) {}
+      : command_(std::move(command)), working_directory_(command_.working_directory) {}
 
+  /// Until the thread takes it.
   TaskCommand command_;
-  const bool is_first_process_;
+  const std::string working_directory_;
   const std::shared_ptr<TaskFileState> state_ = std::make_shared<TaskFileState>();
   /// The process sends its listener from the first to the second.
   FileDescriptor child_socket_;
   FileDescriptor node_socket_;
-  pid_t process_id_ = 0;
 };
 
 }  // namespace floe

@@ -6,57 +6,71 @@
 
 #include <cstdio>
 
-#include "base/hash.h"
 #include "linux/files/call_changes.h"
 #include "linux/files/caller_path.h"
-#include "linux/files/undo_log.h"
 
 namespace floe {
 namespace {
 
 namespace fs = std::filesystem;
+using Verdict = StreamContinuation::Verdict;
 
-constexpr size_t kMaxContinuablePathCount = 16384;
+constexpr size_t kMaxDeletedPathCount = 16384;
+/// A write at offset 0 may only update the header of a large file, so at first only this many bytes are preserved.
 constexpr uint64_t kMaxHeaderSize = 1 << 20;
-/// A step's whole output, as opposed to a file that steps extend, is copied only once if it is larger. A job that
-/// rewrites it once in each process would fill the disk.
-constexpr uint64_t kMaxRepeatedCopySize = 16 << 20;
-
-/// False for a compressor's header, which must precede each of its members.
-bool is_text_lines(std::string_view bytes) { return bytes.ends_with('\n') && bytes.find('\0') == bytes.npos; }
-
-bool is_text_append(const FileCall& call) {
-  return call.kind == FileCall::Kind::kWrite && call.size <= kMaxHeaderSize &&
-         (read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor)).flags & O_APPEND) !=
-             0 &&
-         is_text_lines(read_written_bytes(call, 0, call.size).value_or(""));
-}
-
-bool is_python_process(pid_t thread_id) {
-  std::error_code error;
-  return fs::read_symlink(fmt::format("/proc/{}/exe", thread_id), error).filename().native().starts_with("python");
-}
-
-/// libgfortran assumes that a new descriptor is at offset 0, and truncates the file to the position that it has
-/// counted. It may be linked statically. Unlike C and C++ streams it sets O_CLOEXEC, but so does Python.
-bool may_be_fortran_open(const FileCall& call) {
-  return (call.flags & (O_CLOEXEC | O_APPEND)) == O_CLOEXEC && !is_python_process(call.thread_id);
-}
 
 }  // namespace
 
-FileDescriptor RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
+bool RestartTracker::has_records_of_several_steps(const std::string& path) const {
+  return was_continuable(path) || step_outputs_.was_extended(path);
+}
+
+// SQLite empties its journals once the database has their records.
+bool RestartTracker::has_earlier_records(const ObservedFile& file) const {
+  return file.size > 0 && !file.path.ends_with("-wal") && !file.path.ends_with("-journal") &&
+         !preserved_paths_.contains(file.path) && (was_continuable(file.path) || step_outputs_.had_records(file.path));
+}
+
+// A single process would not run the start again. Its steps would do the same to the files that the job has not
+// written.
+bool RestartTracker::has_unpreserved_bytes(const ObservedFile& file) const {
+  return observation_.is_resumed && S_ISREG(file.mode) && file.size > 0 && !preserved_paths_.contains(file.path) &&
+         (!state_.has_started || was_continuable(file.path) || step_outputs_.was_written(file.path));
+}
+
+Result<> RestartTracker::keep_earlier_records(const ObservedFile& file, bool may_link) {
+  if (S_ISREG(file.mode) && !preserve_bytes(file.path, {.may_link = may_link})) {
+    FLOE_RETURN_IF_ERROR(preserve_job_bytes(list_log_directories_(), file.path, {.may_link = may_link}));
+  }
+  preserved_paths_.insert(file.path);
+  state_.add_event(FileEventKind::kDamaged, file.path);
+  return Ok{};
+}
+
+Result<> RestartTracker::keep_earlier_bytes(const ObservedFile& file, const Preservation& preservation) {
+  if (!has_unpreserved_bytes(file)) {
+    return Ok{};
+  }
+  const Result<std::string> directory = preserve_job_bytes(list_log_directories_(), file.path, preservation);
+  FLOE_RETURN_IF_ERROR(directory);
+  spdlog::info("{} has the bytes of {} that a new process replaces", *directory, file.path);
+  if (const ByteRange range = preservation.ranges.front(); range.offset == 0 && range.end_offset == UINT64_MAX) {
+    preserved_paths_.insert(file.path);
+  }
+  return Ok{};
+}
+
+Result<FileDescriptor> RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
   if (!state_.has_started) {
     return handle_initial_open(call, file);
   }
-  handle_step_open(call, file);
-  return {};
+  FLOE_RETURN_IF_ERROR(handle_step_open(call, file));
+  return FileDescriptor();
 }
 
-// A diskless NetCDF dataset is written whole at each cut, so its next process must read it and then replace it. In
-// other programs such an open may only test whether the file exists.
+// A diskless NetCDF dataset is written whole at each cut, so its next process must read it and then replace it.
 void RestartTracker::handle_read_only_open(const FileCall& call) {
-  if (!observation_.is_resumed || observation_.continued_files.empty() || (call.flags & (O_PATH | O_DIRECTORY)) != 0) {
+  if ((call.flags & (O_PATH | O_DIRECTORY)) != 0 || !has_file_key(observation_, kHiddenDatasetKey)) {
     return;
   }
   std::error_code error;
@@ -68,108 +82,58 @@ void RestartTracker::handle_read_only_open(const FileCall& call) {
   }
 }
 
-bool RestartTracker::is_left_by_trial(const ObservedFile& file) const {
-  const auto found = initial_files_.find(file.path);
-  return !state_.has_started && S_ISREG(file.mode) && (found == initial_files_.end() || !found->second.is_replaced) &&
-         std::ranges::binary_search(observation_.trial_paths, file.path);
-}
-
-// The new process of `model > log` must not erase the log.
-FileDescriptor RestartTracker::handle_initial_open(const FileCall& call, const ObservedFile& file) {
-  InitialFile& initial = initial_files_[file.path];
-  const bool is_fortran_open = may_be_fortran_open(call);
+Result<FileDescriptor> RestartTracker::handle_initial_open(const FileCall& call, const ObservedFile& file) {
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
-  const bool can_continue = (call.flags & O_ACCMODE) == O_WRONLY && !is_fortran_open;
+  FileDescriptor continued =
+      preserved_paths_.contains(file.path) ? FileDescriptor() : streams_.handle_initial_open(call, file);
+  if (is_truncating && !continued) {
+    FLOE_RETURN_IF_ERROR(has_earlier_records(file) && !step_outputs_.has_changed(file.path) ? keep_earlier_records(file)
+                                                                                            : keep_earlier_bytes(file));
+  }
+  if (observation_.is_resumed && file.size == 0) {
+    preserved_paths_.insert(file.path);
+  }
+  InitialFile& initial = initial_files_[file.path];
   if (file.mode == 0 && was_continuable(file.path) && !std::exchange(initial.has_lost_records, true)) {
     state_.add_event(FileEventKind::kDamaged, file.path);
   }
-  const bool is_exclusive = (call.flags & O_EXCL) != 0 && can_continue;
-  if (initial.is_replaced || initial.has_lost_records || is_exclusive ||
-      (is_truncating && !can_continue && file.mode != 0)) {
-    mark_recreated(file.path);
-  } else if (file.mode == 0) {
-    const std::scoped_lock lock(state_.mutex);
-    state_.untested_paths.insert(file.path);
-  }
-  set_continuable(file.path, true);
   state_.forget_deleted_file(file.path);
-  ++state_.start_change_count;
-  initial.has_trial_text = !is_truncating && file.size > 0 && is_left_by_trial(file);
-  if (file.path.ends_with(".gz") && !is_python_process(call.thread_id) &&
-      has_mapping(fmt::format("/proc/{}", call.thread_id), "/libz.so")) {
-    const std::scoped_lock lock(state_.mutex);
-    state_.zlib_paths.insert(file.path);
-  }
-  initial.is_truncated |= is_truncating || initial.is_replaced;
-  if (!is_truncating || !has_earlier_records(file)) {
-    return {};
-  }
-  FileDescriptor continued(can_continue && was_continuable(file.path)
-                               ? ::open(file.path.c_str(), (call.flags & ~(O_TRUNC | O_CREAT)) | O_CLOEXEC)
-                               : -1);
-  const off_t size = ::lseek(continued.get(), 0, SEEK_END);
-  if (size < 0) {
-    keep_earlier_records(file);
-    return {};
-  }
-  initial.continued_size = size;
+  initial.is_truncated |= is_truncating;
   return continued;
 }
 
 // A step that opens its file once in each process looks like one that opens it once in the job.
-void RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& file) {
+Result<> RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& file) {
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
-  step_outputs_.note_open(file);
   if (is_truncating || file.mode == 0) {
-    handle_step_erasure(file);
+    FLOE_RETURN_IF_ERROR(handle_step_erasure(file, false));
+    state_.add_created_file(file.path);
   }
+  step_outputs_.note_open(file);
+  streams_.handle_step_open(call, file);
   if (is_truncating) {
-    initial_files_.erase(file.path);
+    if (initial_files_.erase(file.path) > 0) {
+      streams_.note_irregular_change(file.path);
+    }
     step_outputs_.note_truncation(call, file);
   }
   if (is_truncating || (file.mode == 0 && may_be_fortran_open(call))) {
     note_step_file(file.path);
   }
-  const bool is_creating = is_truncating || (file.mode == 0 && (call.flags & O_APPEND) == 0);
-  set_continuable(file.path, !is_creating && !may_be_fortran_open(call));
-  if (is_creating) {
-    if (step_created_paths_.size() >= kMaxRememberedPathCount) {
-      step_created_paths_.clear();
-    }
-    step_created_paths_.insert(file.path);
-    return;
-  }
-  const std::scoped_lock lock(state_.mutex);
-  if (step_created_paths_.contains(file.path) || state_.recreated_paths.contains(file.path) ||
-      state_.untested_paths.contains(file.path)) {
-    state_.has_destructive_start = true;  // The step adds to a file that the next process may create again.
-  }
+  return Ok{};
 }
 
-void RestartTracker::handle_step_erasure(const ObservedFile& file) {
+Result<> RestartTracker::handle_step_erasure(const ObservedFile& file, bool may_link) {
+  if (!step_outputs_.has_changed(file.path) && has_earlier_records(file)) {
+    return keep_earlier_records(file, may_link);
+  }
+  if (!step_outputs_.has_created(file.path)) {
+    FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file, {.may_link = may_link}));
+  }
   if (step_deleted_paths_.erase(file.path) > 0) {
     state_.add_event(FileEventKind::kDamaged, file.path);
-  } else if (!step_outputs_.has_changed(file.path) && has_earlier_records(file)) {
-    keep_earlier_records(file);
-    mark_recreated(file.path);
   }
-}
-
-void RestartTracker::set_continuable(const std::string& path, bool is_continuable) {
-  const std::scoped_lock lock(state_.mutex);
-  if (!is_continuable) {
-    state_.continuable_paths.erase(path);
-  } else if (state_.continuable_paths.size() < kMaxContinuablePathCount) {
-    state_.continuable_paths.insert(path);
-  }
-}
-
-// A file that the start has opened for writing is its own temporary file.
-void RestartTracker::note_removal(const ObservedFile& file) {
-  set_continuable(file.path, false);
-  if (!state_.has_started && file.mode != 0 && !initial_files_.contains(file.path)) {
-    state_.has_destructive_start = true;
-  }
+  return Ok{};
 }
 
 void RestartTracker::note_step_file(const std::string& path) {
@@ -180,171 +144,143 @@ void RestartTracker::note_step_file(const std::string& path) {
   state_.step_truncated_paths.insert(path);
 }
 
-bool RestartTracker::was_continuable(const std::string& path) const {
-  return observation_.is_resumed && std::ranges::binary_search(observation_.continued_files, hash_bytes(path));
+Result<RestartTracker::Outcome> RestartTracker::apply_verdict(Verdict verdict, const ObservedFile& file) {
+  if (verdict != Verdict::kDestructive) {
+    return Outcome{.is_skipped = verdict == Verdict::kSkipped};
+  }
+  FLOE_RETURN_IF_ERROR(keep_earlier_records(file));
+  return Outcome{.truncated_size = streams_.abandon_stream(file.path)};
 }
 
-bool RestartTracker::has_records_of_several_steps(const std::string& path) const {
-  return was_continuable(path) || step_outputs_.was_extended(path);
+Result<RestartTracker::Outcome> RestartTracker::handle_write(const FileCall& call, const ObservedFile& file) {
+  const Verdict verdict = streams_.handle_write(call, file);
+  if (verdict == Verdict::kNotContinued && observation_.is_resumed && !call.offset) {
+    FLOE_RETURN_IF_ERROR(handle_overwrite(call, file));
+  }
+  return apply_verdict(verdict, file);
 }
 
-bool RestartTracker::has_earlier_records(const ObservedFile& file) const {
-  return file.size > 0 && (was_continuable(file.path) || step_outputs_.had_records(file.path));
+// A new descriptor is at offset 0, where the previous process's was at the end of the records.
+Result<> RestartTracker::handle_overwrite(const FileCall& call, const ObservedFile& file) {
+  if (step_outputs_.has_created(file.path) || !has_unpreserved_bytes(file)) {
+    return Ok{};
+  }
+  const DescriptorState state = read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
+  const auto found = overwritten_sizes_.find(file.path);
+  const uint64_t offset = state.position;
+  if ((state.flags & O_APPEND) != 0 || offset != (found == overwritten_sizes_.end() ? 0 : found->second)) {
+    return Ok{};
+  }
+  if (offset == 0 && !step_outputs_.has_changed(file.path) && has_records_of_several_steps(file.path) &&
+      step_outputs_.was_only_appended(file.path) && state_.has_started) {
+    return keep_earlier_records(file);
+  }
+  if (offset + call.size > kMaxHeaderSize) {
+    return keep_earlier_bytes(file);
+  }
+  if (offset == 0) {
+    FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file, {.ranges = {{0, kMaxHeaderSize}}}));
+  }
+  overwritten_sizes_[file.path] = offset + call.size;
+  return Ok{};
 }
 
-void RestartTracker::keep_earlier_records(const ObservedFile& file) {
-  state_.add_event(FileEventKind::kDamaged, file.path);
-  if (std::error_code ignored; file.size > kMaxRepeatedCopySize && !has_records_of_several_steps(file.path) &&
-                               fs::exists(file.path + ".floe-1", ignored)) {
-    return;
-  }
-  std::error_code error = std::make_error_code(std::errc::file_exists);
-  for (uint64_t number = 1; error == std::errc::file_exists; ++number) {
-    fs::copy_file(file.path, fmt::format("{}.floe-{}", file.path, number), error);
-  }
-  if (error) {
-    spdlog::warn("cannot copy {}, which a new process erases: {}", file.path, error.message());
-  }
-}
-
-bool RestartTracker::match_repeated_lines(const FileCall& call, const ObservedFile& file) {
-  const auto found = initial_files_.find(file.path);
-  if (state_.has_started || call.size == 0 || found == initial_files_.end()) {
-    return false;
-  }
-  InitialFile& initial = found->second;
-  if (initial.has_trial_text && is_text_append(call)) {
-    state_.has_destructive_start = true;
-    return true;
-  }
-  const uint64_t offset = std::exchange(initial.repeated_size, initial.continued_size);
-  if (call.size > std::min(initial.continued_size - offset, kMaxHeaderSize)) {
-    return false;
-  }
-  const std::string bytes = read_written_bytes(call, 0, call.size).value_or("");
-  const FileDescriptor source(::open(file.path.c_str(), O_RDONLY | O_CLOEXEC));
-  const Result<std::string> present_bytes = read_file_range(source.get(), offset, call.size);
-  if (!is_text_lines(bytes) || !present_bytes || *present_bytes != bytes) {
-    return false;
-  }
-  initial.repeated_size = offset + call.size;
-  return true;
-}
-
-void RestartTracker::mark_recreated(const std::string& path) {
-  const std::scoped_lock lock(state_.mutex);
-  state_.recreated_paths.insert(path);
-}
-
-// Text in an empty file may be a header that the next process omits.
-void RestartTracker::handle_write(const FileCall& call, const ObservedFile& file, uint64_t offset) {
-  if (!state_.has_started && is_text_append(call)) {
-    ++state_.start_change_count;
-    const std::scoped_lock lock(state_.mutex);
-    if (file.size == 0) {
-      state_.untested_paths.insert(file.path);
-    } else if (!state_.untested_paths.contains(file.path)) {
-      state_.has_destructive_start = true;
-    }
-  }
+void RestartTracker::note_write(const FileCall& call, const ObservedFile& file, uint64_t offset) {
+  const auto initial = initial_files_.find(file.path);
   // No call shows the stores to a mapping.
-  if (initial_files_.contains(file.path) && (state_.has_started || call.kind == FileCall::Kind::kMap)) {
+  if (initial != initial_files_.end() && (state_.has_started || call.kind == FileCall::Kind::kMap)) {
     step_outputs_.report_extension(file.path);
+    streams_.note_step_write(call, file, offset);
+    if (initial->second.is_truncated && state_.has_started && offset >= file.size &&
+        !std::exchange(initial->second.is_reported, true)) {
+      state_.add_event(FileEventKind::kContinuable, file.path);
+    }
   }
   if (state_.has_started) {
     step_outputs_.note_write(call, file, offset);
   }
-  update_initial_file(file, offset, false);
 }
 
-void RestartTracker::handle_resize(const FileCall& call, const ObservedFile& file) {
-  if (call.size > INT64_MAX) {  // See report_rewound_units in floe.f90.
-    initial_files_[file.path].is_rewound = true;
-    return file.size == 0 ? mark_recreated(file.path) : void();
+Result<RestartTracker::Outcome> RestartTracker::handle_resize(const FileCall& call, const ObservedFile& file) {
+  const Verdict verdict = streams_.handle_resize(call, file);
+  const Result<Outcome> outcome = apply_verdict(verdict, file);
+  if (!outcome || outcome->is_skipped) {
+    return outcome;
   }
-  if (!state_.has_started && call.size <= file.size && initial_files_.contains(file.path) &&
-      (call.size == 0 || initial_files_[file.path].is_rewound)) {
-    mark_recreated(file.path);
-  }
-  // A Fortran unit that a step opens at its default position truncates the file after its first record.
-  if (state_.has_started && !initial_files_.contains(file.path) &&
-      (call.size < file.size / 2 || call.size <= step_outputs_.get_overwritten_size(file.path))) {
-    if (!step_outputs_.owns_contents(file.path) && has_earlier_records(file)) {
-      keep_earlier_records(file);
-      mark_recreated(file.path);
+  // A Fortran unit at its default position truncates the file after its first record.
+  const auto overwritten = overwritten_sizes_.find(file.path);
+  const bool is_erasure = call.size < file.size / 2 || call.size <= step_outputs_.get_overwritten_size(file.path) ||
+                          (overwritten != overwritten_sizes_.end() && call.size <= overwritten->second);
+  if (verdict == Verdict::kNotContinued && !step_outputs_.has_created(file.path)) {
+    if (is_erasure && !step_outputs_.owns_contents(file.path) && has_earlier_records(file)) {
+      FLOE_RETURN_IF_ERROR(keep_earlier_records(file));
+    } else if (is_erasure || (call.size < file.size && shortened_paths_.contains(file.path))) {
+      FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file));
+    } else if (call.size < file.size && has_unpreserved_bytes(file)) {
+      FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file, {.ranges = {{call.size, UINT64_MAX}}}));
+      shortened_paths_.insert(file.path);
     }
-    step_outputs_.note_truncation(call, file);
   }
-  if (call.size != file.size) {
-    update_initial_file(file, call.size, call.size < file.size);
+  if (state_.has_started && !initial_files_.contains(file.path)) {
+    if (is_erasure) {
+      step_outputs_.note_truncation(call, file);
+    }
+  } else if (state_.has_started && call.size != file.size) {
+    streams_.note_irregular_change(file.path);
   }
+  return outcome;
 }
 
-void RestartTracker::handle_removal(const ObservedFile& file) {
-  note_removal(file);
+// Only the creation of another file at its path tells a step's loss from its deletion of an old output.
+Result<> RestartTracker::handle_removal(const ObservedFile& file) {
+  const bool had_records = !step_outputs_.has_changed(file.path) && has_earlier_records(file);
+  const bool is_foreign = has_unpreserved_bytes(file);
+  // A copy beside it makes `rm -r` fail, so the output of a single step goes to the job's directory.
+  if (!state_.has_started && had_records && has_records_of_several_steps(file.path)) {
+    FLOE_RETURN_IF_ERROR(keep_earlier_records(file, true));
+  } else if (!step_outputs_.has_created(file.path)) {
+    FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file, {.may_link = true}));
+  }
+  streams_.abandon_stream(file.path);
   const bool was_opened = initial_files_.erase(file.path) > 0;
-  if (state_.has_started) {
-    // Only the creation of another file at its path tells a loss from the deletion of an old output.
-    if (!step_outputs_.has_changed(file.path) && has_earlier_records(file)) {
-      if (step_deleted_paths_.size() < kMaxContinuablePathCount) {
-        step_deleted_paths_.insert(file.path);
-      } else {
-        state_.add_event(FileEventKind::kDamaged, file.path);
-      }
-    }
-    return;
-  }
-  initial_files_[file.path].is_replaced = true;
-  // A copy makes `rm -r` fail, so the output of a single step is only named.
-  if (file.size > 0 && has_records_of_several_steps(file.path)) {
-    keep_earlier_records(file);
-  } else if (has_earlier_records(file)) {
+  if (had_records && (!state_.has_started || step_deleted_paths_.size() >= kMaxDeletedPathCount)) {
     state_.add_event(FileEventKind::kDamaged, file.path);
-  } else if (observation_.is_resumed && !was_opened && file.size > 0) {
+  } else if (had_records) {
+    step_deleted_paths_.insert(file.path);
+  } else if (!state_.has_started && is_foreign && !was_opened) {
     state_.add_deleted_file(file.path);
   }
+  return Ok{};
 }
 
-void RestartTracker::handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target) {
-  note_removal(source);
-  auto initial = initial_files_.extract(source.path);
+Result<> RestartTracker::handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target) {
+  const auto initial = initial_files_.find(source.path);
+  const bool was_opened = initial != initial_files_.end();
   const bool is_resuming = observation_.is_resumed && !state_.has_started;
+  const bool is_replacement = (call.flags & RENAME_EXCHANGE) == 0;
   // As in `model > raw && mv raw log`, or in the rotation of a log.
-  if (target.size > 0 &&
-      ((initial && initial.mapped().has_lost_records) || (is_resuming && (!initial || has_earlier_records(target))))) {
-    keep_earlier_records(target);
-  } else if (state_.has_started && (call.flags & RENAME_EXCHANGE) == 0) {
-    handle_step_erasure(target);
+  if (is_replacement && target.size > 0 && !preserved_paths_.contains(target.path) &&
+      ((was_opened && initial->second.has_lost_records) ||
+       (is_resuming && (!was_opened || has_earlier_records(target))))) {
+    FLOE_RETURN_IF_ERROR(keep_earlier_records(target, true));
+  } else if (is_replacement) {
+    FLOE_RETURN_IF_ERROR(state_.has_started ? handle_step_erasure(target, true)
+                                            : keep_earlier_bytes(target, {.may_link = true}));
   }
   if (state_.has_started) {
     step_outputs_.note_rename(call, source, target);
+  } else if (!preserved_paths_.contains(source.path) || !is_replacement) {
+    preserved_paths_.erase(target.path);
   }
-  initial_files_.erase(target.path);
-  if (initial && !state_.has_started) {
+  for (const std::string& path : {source.path, target.path}) {
+    initial_files_.erase(path);
+    streams_.abandon_stream(path);
+  }
+  if (was_opened && !state_.has_started) {
     initial_files_[target.path] = {};
     state_.forget_deleted_file(target.path);
   }
-}
-
-void RestartTracker::update_initial_file(const ObservedFile& file, uint64_t offset, bool is_truncation) {
-  const auto found = initial_files_.find(file.path);
-  if (found == initial_files_.end()) {
-    return;
-  }
-  InitialFile& initial = found->second;
-  if (initial.is_rewound && state_.has_started && is_truncation) {
-    mark_recreated(file.path);
-  }
-  initial.is_rewound |= !state_.has_started && !is_truncation && offset == 0 && file.size > 0;
-  // A Fortran unit that is opened without POSITION='APPEND' truncates its file after its first record.
-  const bool is_rewound = is_truncation && offset < file.size / 2 && !initial.is_truncated && observation_.is_resumed;
-  if (offset < initial.continued_size || is_rewound) {
-    state_.add_event(FileEventKind::kDamaged, file.path);
-    initial_files_.erase(found);
-  } else if (initial.is_truncated && state_.has_started && offset >= file.size &&
-             !std::exchange(initial.is_reported, true)) {
-    state_.add_event(FileEventKind::kContinuable, file.path);
-  }
+  return Ok{};
 }
 
 }  // namespace floe

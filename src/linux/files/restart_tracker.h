@@ -5,76 +5,88 @@
 
 #include "base/file_descriptor.h"
 #include "linux/files/call_filter.h"
+#include "linux/files/preserved_bytes.h"
 #include "linux/files/step_output_tracker.h"
+#include "linux/files/stream_continuation.h"
 #include "linux/files/task_file_state.h"
 
 namespace floe {
 
-/// Follows what one process does to its files, in order to predict what the task's next process would do, and to keep
-/// the records of the previous one. The *start* is what a process does before its first step. For one thread.
+/// Keeps the records that the earlier processes of a task have written. The *start* is what a process does before its
+/// first step. For one thread.
+///
+/// Invariant: a resumed process truncates, replaces, deletes or rewrites from offset 0 a file of an earlier process
+/// only after `preserve_bytes` has succeeded. What the job's record knows of the file decides only whether it is named.
 class RestartTracker {
  public:
-  /// Both outlive this object.
-  RestartTracker(const FileObservation& observation, TaskFileState& state) : observation_(observation), state_(state) {}
+  /// What happens in place of, or before, the kernel's run of a write or a truncation.
+  struct Outcome {
+    bool is_skipped = false;
+    /// The file must first be truncated, as the start had asked.
+    std::optional<uint64_t> truncated_size;
+  };
 
-  // Call each before the kernel runs the call.
+  /// The first two outlive this object. `list_log_directories` is for `preserve_job_bytes`.
+  RestartTracker(const FileObservation& observation, TaskFileState& state,
+                 std::function<std::vector<std::filesystem::path>()> list_log_directories)
+      : observation_(observation), state_(state), list_log_directories_(std::move(list_log_directories)) {}
+
+  // Call each before the kernel runs the call. After a failure the call must not run, but may be handled again.
   /// For an open for writing. Returns a descriptor if it replaces that call.
-  FileDescriptor handle_open(const FileCall& call, const ObservedFile& file);
+  Result<FileDescriptor> handle_open(const FileCall& call, const ObservedFile& file);
   void handle_read_only_open(const FileCall& call);
-  void handle_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
-  void handle_resize(const FileCall& call, const ObservedFile& file);
-  void handle_removal(const ObservedFile& file);
-  void handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target);
-  /// Whether the write `call` of the start repeats lines that the file has, such as its header.
-  bool match_repeated_lines(const FileCall& call, const ObservedFile& file);
-  /// Whether the file exists only because the start has run in a trial.
-  bool is_left_by_trial(const ObservedFile& file) const;
+  /// It may move the position of the caller's descriptor. Unless the call is skipped, `note_write` follows.
+  Result<Outcome> handle_write(const FileCall& call, const ObservedFile& file);
+  void note_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
+  Result<Outcome> handle_resize(const FileCall& call, const ObservedFile& file);
+  Result<> handle_removal(const ObservedFile& file);
+  Result<> handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target);
+
+  /// As in StreamContinuation.
+  uint64_t find_unit_offset(const ObservedFile& file) const { return streams_.find_unit_offset(file); }
 
  private:
   /// A file that the task opened for writing before its first step.
   struct InitialFile {
     bool is_truncated = false;
-    /// The bytes that earlier processes of the task had written, if the open has kept them despite O_TRUNC.
-    uint64_t continued_size = 0;
-    /// How many of those the start has written again. It is `continued_size` once a write has differed.
-    uint64_t repeated_size = 0;
     bool is_reported = false;
-    /// The start has already written to it in a trial.
-    bool has_trial_text = false;
     /// The records of an earlier process are no longer at this path.
     bool has_lost_records = false;
-    /// The task has deleted an earlier file at this path.
-    bool is_replaced = false;
-    /// It is a sequential Fortran unit at its first record, or the start has overwritten its first byte.
-    bool is_rewound = false;
   };
 
-  /// Handles an open before the first step. Returns a descriptor if it replaces that call.
-  FileDescriptor handle_initial_open(const FileCall& call, const ObservedFile& file);
+  Result<FileDescriptor> handle_initial_open(const FileCall& call, const ObservedFile& file);
+  Result<> handle_step_open(const FileCall& call, const ObservedFile& file);
+  /// Call it before a step empties or replaces the file.
+  Result<> handle_step_erasure(const ObservedFile& file, bool may_link);
+  /// For a write through the descriptor's position to a file that is not continued.
+  Result<> handle_overwrite(const FileCall& call, const ObservedFile& file);
+  Result<Outcome> apply_verdict(StreamContinuation::Verdict verdict, const ObservedFile& file);
+
   /// Whether the file is not empty, and has records of an earlier process.
   bool has_earlier_records(const ObservedFile& file) const;
   /// Whether the steps of an earlier process have appended to the file at `path`, after that process had truncated it.
-  bool was_continuable(const std::string& path) const;
+  bool was_continuable(const std::string& path) const { return has_file_key(observation_, path); }
   bool has_records_of_several_steps(const std::string& path) const;
-  /// Names the file, whose records the call would erase, and copies it to PATH.floe-N.
-  void keep_earlier_records(const ObservedFile& file);
-  void handle_step_open(const FileCall& call, const ObservedFile& file);
-  /// Call it before a step empties or replaces the file.
-  void handle_step_erasure(const ObservedFile& file);
+  /// Whether the file may have bytes of an earlier process that this one has not preserved.
+  bool has_unpreserved_bytes(const ObservedFile& file) const;
+  /// Names the file, and keeps it as PATH.floe-N.
+  Result<> keep_earlier_records(const ObservedFile& file, bool may_link = false);
+  /// Keeps the bytes in the job's directory, if `has_unpreserved_bytes`.
+  Result<> keep_earlier_bytes(const ObservedFile& file, const Preservation& preservation = {});
   void note_step_file(const std::string& path);
-  void set_continuable(const std::string& path, bool is_continuable);
-  /// Call it before the file is renamed or deleted.
-  void note_removal(const ObservedFile& file);
-  void mark_recreated(const std::string& path);
-  /// Follows a change of the bytes from `offset` on to a file that may be in `initial_files_`.
-  void update_initial_file(const ObservedFile& file, uint64_t offset, bool is_truncation);
 
   const FileObservation& observation_;
   TaskFileState& state_;
+  const std::function<std::vector<std::filesystem::path>()> list_log_directories_;
   StepOutputTracker step_outputs_{observation_, state_};
+  StreamContinuation streams_{observation_, state_};
   std::map<std::string, InitialFile> initial_files_;
-  /// The last files that steps have created or truncated.
-  std::set<std::string> step_created_paths_;
+  /// The paths whose file has no byte of an earlier process that is not preserved. Only for a resumed process.
+  std::set<std::string> preserved_paths_;
+  /// By path: the bytes from offset 0 on that this process has overwritten in sequence.
+  std::map<std::string, uint64_t> overwritten_sizes_;
+  /// The paths of which a truncation has preserved only the end.
+  std::set<std::string> shortened_paths_;
   /// The files with earlier records that a step has deleted.
   std::set<std::string> step_deleted_paths_;
 };

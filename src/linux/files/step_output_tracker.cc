@@ -75,6 +75,12 @@ void StepOutputTracker::note_write(const FileCall& call, const ObservedFile& fil
     replace_contents(file.path, output, *step);
   }
   add_step(file.path, output, *step);
+  if (offset < file.size) {
+    report_key(file.path, kRewrittenFileSuffix, output.is_reported_as_rewritten);
+  }
+  if (!std::exchange(has_reported_tracking_, true)) {
+    state_.add_event(FileEventKind::kContinuable, kRewriteTrackingKey);
+  }
   // A Fortran unit overwrites its first record before it truncates the file.
   if (offset == output.overwritten_size) {
     output.overwritten_size += call.size;
@@ -133,18 +139,29 @@ void StepOutputTracker::report_key(const std::string& path, const char* suffix, 
   }
 }
 
-bool StepOutputTracker::has_key(const std::string& key) const {
-  return observation_.is_resumed && std::ranges::binary_search(observation_.continued_files, hash_bytes(key));
+bool StepOutputTracker::may_have_key(const std::string& path, const char* suffix) const {
+  struct stat status {};
+  return has_key(path + suffix) || (has_key(suffix) && ::stat(path.c_str(), &status) == 0 &&
+                                    status.st_ctime >= observation_.submission_unix_seconds - kMaxClockSkewSeconds);
 }
 
 bool StepOutputTracker::had_records(const std::string& path) const {
-  const auto has_reported = [&](const char* suffix) {
-    struct stat status {};
-    return has_key(path + suffix) || (has_key(suffix) && ::stat(path.c_str(), &status) == 0 &&
-                                      status.st_ctime >= observation_.submission_unix_seconds - kMaxClockSkewSeconds);
-  };
-  return has_reported(kExtendedFileSuffix) ||
-         (has_reported(kWrittenFileSuffix) && !has_key(path + kReplacedFileSuffix));
+  return lacks_file_keys(observation_) || may_have_key(path, kExtendedFileSuffix) ||
+         (may_have_key(path, kWrittenFileSuffix) && !has_key(path + kReplacedFileSuffix));
+}
+
+bool StepOutputTracker::was_written(const std::string& path) const {
+  return observation_.submission_unix_seconds == 0 || may_have_key(path, kWrittenFileSuffix) ||
+         may_have_key(path, kExtendedFileSuffix);
+}
+
+bool StepOutputTracker::was_only_appended(const std::string& path) const {
+  return has_key(kRewriteTrackingKey) && !may_have_key(path, kRewrittenFileSuffix);
+}
+
+bool StepOutputTracker::has_created(const std::string& path) const {
+  const Output* output = find_output(path);
+  return output != nullptr && output->is_created;
 }
 
 bool StepOutputTracker::owns_contents(const std::string& path) const {

@@ -36,9 +36,15 @@ class StepOutputTracker {
   bool was_extended(const std::string& path) const { return has_key(path + kExtendedFileSuffix); }
   /// Whether the steps of an earlier process may have written the file, and it is no snapshot.
   bool had_records(const std::string& path) const;
+  /// The same, also for a snapshot.
+  bool was_written(const std::string& path) const;
+  /// Whether no step of an earlier process has overwritten a part of the file.
+  bool was_only_appended(const std::string& path) const;
   /// Whether this process has written to the file in a step, or has truncated or adopted it.
   bool has_changed(const std::string& path) const { return find_output(path) != nullptr; }
-  /// Whether it has emptied or adopted the file, or found it empty.
+  /// Whether it has emptied the file, or found it empty.
+  bool has_created(const std::string& path) const;
+  /// Whether it has done so, or has adopted the file.
   bool owns_contents(const std::string& path) const;
   /// The number of bytes from offset 0 on that it has written in sequence since it last opened the file.
   uint64_t get_overwritten_size(const std::string& path) const;
@@ -55,6 +61,7 @@ class StepOutputTracker {
     bool is_reported_as_written = false;
     bool is_reported_as_extended = false;
     bool is_reported_as_replaced = false;
+    bool is_reported_as_rewritten = false;
   };
 
   const Output* find_output(const std::string& path) const;
@@ -67,13 +74,16 @@ class StepOutputTracker {
   void replace_contents(const std::string& path, Output& output, uint64_t step);
   void add_step(const std::string& path, Output& output, uint64_t step);
   void report_key(const std::string& path, const char* suffix, bool& is_reported);
-  bool has_key(const std::string& key) const;
+  bool has_key(const std::string& key) const { return has_file_key(observation_, key); }
+  /// Whether the job has the key of `path` and `suffix`, or may have omitted it for lack of room.
+  bool may_have_key(const std::string& path, const char* suffix) const;
 
   const FileObservation& observation_;
   TaskFileState& state_;
   /// By the hash of the path.
   absl::flat_hash_map<uint64_t, Output> outputs_;
   size_t reported_key_count_ = 0;
+  bool has_reported_tracking_ = false;
   /// The ipc::RankControl of an MPI rank.
   FileDescriptor rank_control_;
 };

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/hash.h"
 #include "linux/files/call_changes.h"
 
 namespace floe {
@@ -36,6 +37,19 @@ std::optional<uint64_t> TaskFileState::read_step_index() {
   return step_reader ? std::optional(step_reader()) : std::nullopt;
 }
 
+void TaskFileState::add_created_file(const std::string& path) {
+  const std::scoped_lock lock(mutex);
+  if (!step_reader) {
+    return;
+  }
+  if (const uint64_t step_index = step_reader(); std::exchange(creation_step_index, step_index) != step_index) {
+    created_paths.clear();
+  }
+  if (created_paths.size() < kMaxRememberedPathCount) {
+    created_paths.insert(path);
+  }
+}
+
 void TaskFileState::add_deleted_file(const std::string& path) {
   const std::scoped_lock lock(mutex);
   if (deleted_paths.size() < kMaxRememberedPathCount) {
@@ -57,14 +71,25 @@ void TaskFileState::mark_started() {
   }
 }
 
-bool is_job_file(std::string_view path) {
+bool is_job_file(std::string_view path, std::string_view working_directory) {
   constexpr auto kSystemDirectories = std::to_array<std::string_view>({"/dev/", "/proc/", "/sys/"});
-  constexpr auto kCacheDirectories = std::to_array<std::string_view>({"/__pycache__/", "/.cache/"});
+  const std::string directory_prefix = std::string(working_directory) + "/";
+  const size_t common_size = std::ranges::mismatch(path, directory_prefix).in1 - path.begin();
+  const std::string_view own_part = path.substr(common_size == 0 ? 0 : path.rfind('/', common_size - 1));
+  const std::string_view name = path.substr(path.rfind('/') + 1);
   return path.starts_with('/') && !path.ends_with(" (deleted)") &&
          std::ranges::none_of(kSystemDirectories, [&](std::string_view prefix) { return path.starts_with(prefix); }) &&
-         std::ranges::none_of(kCacheDirectories, [&](std::string_view name) {
-           return path.find(name) != path.npos || path.ends_with(name.substr(0, name.size() - 1));
-         });
+         own_part.find("/.cache/") == path.npos && name != ".cache" && name != "__pycache__" &&
+         (path.find("/__pycache__/") == path.npos ||
+          (name.find(".pyc") == name.npos && name.find(".nb") == name.npos));  // Numba's caches are .nbi and .nbc.
+}
+
+bool has_file_key(const FileObservation& observation, const std::string& key) {
+  return observation.is_resumed && std::ranges::binary_search(observation.continued_files, hash_bytes(key));
+}
+
+bool lacks_file_keys(const FileObservation& observation) {
+  return observation.is_resumed && observation.submission_unix_seconds == 0 && observation.continued_files.empty();
 }
 
 }  // namespace floe

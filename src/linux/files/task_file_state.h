@@ -28,38 +28,36 @@ struct ObservedFile {
   uint64_t size = 0;
   uint64_t identity = 0;
   uint32_t link_count = 0;
+  uint64_t inode = 0;
 };
 
 /// What the thread that observes a task shares with the event loop.
 struct TaskFileState {
   std::shared_ptr<WrittenFiles> written_files;
+  pid_t process_id = 0;
   std::atomic<FileVersion> version = 0;
   /// Whether the process has called floe_run_task.
   std::atomic<bool> has_started = false;
+  /// As in TaskProcess::mark_stopped.
+  std::atomic<bool> is_stopped = false;
   std::atomic<uint64_t> write_count = 0;
-  /// As in OpenFiles.
-  std::atomic<uint64_t> start_change_count = 0;
   std::atomic<bool> has_events = false;
-  /// A new process is likely to change files that are not open: the start has renamed or deleted one, or appended text.
-  std::atomic<bool> has_destructive_start = false;
+  /// The task has changed a file other than through a redirection of a plain pipeline, or its start has printed to such
+  /// a pipeline. A second process may then leave other files than a single one.
+  std::atomic<bool> has_own_files = false;
 
   std::mutex mutex;  ///< Guards the members below.
   std::vector<FileEvent> events;
   /// Empty for an MPI rank, whose task has one step for each save.
   std::function<uint64_t()> step_reader;
-  /// The files that the task truncated at its start, and that a new process could not continue.
-  std::set<std::string> recreated_paths;
-  /// Those that it opened at its start, or in a step in a way that keeps their contents.
-  std::set<std::string> continuable_paths;
-  /// Those that it created at its start, which does not show what it does with an existing file.
-  std::set<std::string> untested_paths;
-  /// Those that a step has truncated or created as a Fortran unit, and that no FileEvent has reported as continuable
-  /// yet.
+  /// The files that a step has truncated or created as a Fortran unit, and that no FileEvent has reported as
+  /// continuable yet.
   std::set<std::string> step_truncated_paths;
-  /// The files that a thread has mapped for writing, with that thread.
-  std::map<std::string, pid_t> mapper_by_path;
-  /// Those that the start has opened through zlib, which no exit closes.
-  std::set<std::string> zlib_paths;
+  /// The files that the step `creation_step_index` has created or truncated, which hold no record of an earlier step.
+  std::set<std::string> created_paths;
+  uint64_t creation_step_index = 0;
+  /// The files that a thread has mapped and may write, with that thread.
+  std::map<uint64_t, pid_t> mapper_by_inode;
   /// The paths of recently changed files, by inode number. /proc omits the mount point after a lazy unmount.
   std::map<uint64_t, std::string> path_by_inode;
   /// The threads that have opened a path such as /dev/stdout for writing.
@@ -69,14 +67,21 @@ struct TaskFileState {
 
   void add_event(FileEventKind kind, std::string path = {});
   std::optional<uint64_t> read_step_index();
+  void add_created_file(const std::string& path);
   void add_deleted_file(const std::string& path);
   void forget_deleted_file(const std::string& path);
   /// Ends the start, and reports `deleted_paths` as damaged.
   void mark_started();
 };
 
-/// Whether a cut is responsible for the file at the canonical `path`. It is not for kernel objects and caches.
-bool is_job_file(std::string_view path);
+/// Whether a cut is responsible for the file at the canonical `path`. It is not for kernel objects, Python's bytecode
+/// and the files in a directory `.cache` that does not hold the job's `working_directory`.
+bool is_job_file(std::string_view path, std::string_view working_directory);
+
+/// Whether an earlier process of the job has reported `key` in a FileEventKind::kContinuable event.
+bool has_file_key(const FileObservation& observation, const std::string& key);
+/// Whether the job's steps have run only under a release that reported no keys, and so may have written any file.
+bool lacks_file_keys(const FileObservation& observation);
 
 /// Whether the descriptor `link`, as /proc/ID/fd/NUMBER, of the file at `path` seems to belong to a compressor, to
 /// libgfortran or to a library that rewrites its file. libfloe flushes none of those after a step.

@@ -135,6 +135,7 @@ class LaunchedProcess final : public TaskProcess, public AsyncScope {
   }
   void set_file_version(FileVersion version) override { files_->set_file_version(version); }
   void mark_started() override { files_->mark_started(); }
+  void mark_stopped() override { files_->mark_stopped(); }
   void set_step_reader(std::function<uint64_t()> read_step_index) override {
     files_->set_step_reader(std::move(read_step_index));
   }

@@ -36,7 +36,8 @@ static int write_zarr_record(size_t step_index) {
 static floe_step_result run_step(const floe_task* task, void* user_data) {
   (void)user_data;
   const int step_index = (int)task->step_index;
-  const int is_written = stream != NULL    ? fprintf(stream, "%300d\n", step_index) > 0
+  const int is_written = strcmp(way, "wb") == 0 ? fwrite(&task->step_index, sizeof(task->step_index), 1, stream) == 1
+                         : stream != NULL    ? fprintf(stream, "%300d\n", step_index) > 0
                          : descriptor >= 0 ? dprintf(descriptor, "%300d\n", step_index) > 0
                                            : write_zarr_record(task->step_index);
   do {
@@ -53,6 +54,8 @@ int main(int argument_count, char** arguments) {
   path = arguments[2];
   if (strcmp(way, "descriptor") == 0) {
     descriptor = open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
+  } else if (strcmp(way, "positioned") == 0) {
+    descriptor = open(path, O_WRONLY | O_CREAT, 0666);
   } else if (strcmp(way, "stdout") == 0) {
     stream = stdout;
   } else if (strcmp(way, "zarr") != 0) {

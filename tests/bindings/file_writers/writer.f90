@@ -18,6 +18,10 @@ contains
     logical :: is_done, is_held
     if (way == 'direct') then
       write (unit, '(i300,a)', rec=task%step_index + 1) task%step_index, new_line('a')
+    else if (way == 'binary') then
+      write (unit) task%step_index
+    else if (way == 'unformatted') then  ! The record exceeds the unit's buffer.
+      write (unit) spread(task%step_index, 1, 20000)
     else
       write (unit, '(i300)') task%step_index
     end if
@@ -45,6 +49,13 @@ program writer
     unit = 10
   else if (way == 'replace') then
     open (newunit=unit, file=path, status='replace')
+  else if (way == 'binary') then
+    open (newunit=unit, file=path, access='stream', form='unformatted')
+  else if (way == 'unformatted') then
+    open (newunit=unit, file=path, form='unformatted', status='replace')
+  else if (way == 'stream') then
+    open (newunit=unit, file=path, access='stream', form='formatted', status='replace')
+    write (unit, *)
   else if (way == 'rewound' .or. way == 'header') then
     open (newunit=unit, file=path)
     if (way == 'header') write (unit, *)

@@ -5,6 +5,7 @@ import ctypes
 import hashlib
 import importlib
 import os
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -94,6 +95,42 @@ def open_hdf5_file() -> Writer:
     return create_group
 
 
+def open_binary_file() -> Writer:
+    file = open_files.enter_context(open(path, "wb"))
+    file.write(b"header\0\0")
+    return lambda index: file.write(index.to_bytes(8, "little"))
+
+
+def open_descriptor() -> Writer:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    return lambda index: os.write(descriptor, b"%d\n" % index)
+
+
+def open_truncated_gzip_file() -> Writer:
+    file = open_files.enter_context(importlib.import_module("gzip").open(path, "wt"))
+    return lambda index: print(index, file=file)
+
+
+def open_database() -> Writer:
+    database = open_files.enter_context(contextlib.closing(sqlite3.connect(path, isolation_level=None)))
+    database.execute(f"pragma journal_mode = {'wal' if way == 'sqlite_wal' else 'delete'}")
+    database.execute("pragma synchronous = off")
+    database.execute("create table if not exists steps (step)")
+    return lambda index: database.execute("insert into steps values (?)", [index])
+
+
+def open_h5py_file() -> Writer:
+    options = {"driver": "stdio"} if way == "h5py_stdio" else {"libver": "latest"}
+    file = open_files.enter_context(importlib.import_module("h5py").File(path, "a", **options))
+    steps = file["steps"] if "steps" in file else file.create_dataset("steps", (0,), "i8", maxshape=(None,))
+
+    def append_record(index: int) -> None:
+        steps.resize((len(steps) + 1,))
+        steps[-1] = index
+
+    return append_record
+
+
 def append_and_close(index: int) -> None:
     with importlib.import_module("gzip" if way == "reopened_gzip" else "io").open(path, "at") as file:
         print(index, file=file)
@@ -119,6 +156,11 @@ OPENERS: dict[str, Callable[[], Writer]] = {
     **dict.fromkeys(["io", "_pyio", "gzip", "bz2", "lzma"], open_text_file),
     **dict.fromkeys(["netcdf3", "netcdf4", "netcdf3_beside_thread"], open_netcdf_dataset),
     **dict.fromkeys(["reopened", "reopened_gzip"], lambda: append_and_close),
+    **dict.fromkeys(["sqlite", "sqlite_wal"], open_database),
+    **dict.fromkeys(["h5py", "h5py_stdio"], open_h5py_file),
+    "binary": open_binary_file,
+    "os_descriptor": open_descriptor,
+    "truncated_gzip": open_truncated_gzip_file,
     "diskless": open_diskless_dataset,
     "zip": open_zip_archive,
     "zlib": open_zlib_file,

@@ -1,0 +1,18 @@
+// A library may hold records in a buffer of its own, above a stream or a descriptor. A library is *unknown* if the
+// program links or loads it directly, and it is not on the list of those that have no such buffer or that libfloe
+// flushes.
+#pragma once
+
+#include <string_view>
+
+namespace floe {
+
+bool has_unknown_library();
+bool is_symbol_imported_by_unknown_library(std::string_view name);
+
+/// Whether the program uses the C++ streams of libc++, which buffer text above a C stream.
+bool has_unknown_stream_runtime();
+/// Whether it has a runtime that buffers above plain descriptors, as Rust and Go do.
+bool has_unknown_descriptor_runtime();
+
+}  // namespace floe
