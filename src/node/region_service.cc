@@ -133,9 +133,7 @@ wire::FindRegionUsersReplyT RegionService::find_users(uint64_t creation_id) {
   reply.is_importing =
       std::ranges::any_of(import_id_by_client_, [&](const auto& entry) { return entry.second == creation_id; });
   for (wire::JobSummaryT& job : participant_.get_jobs().list_jobs()) {
-    if (job.state == wire::JobState::kRunning || job.state == wire::JobState::kPaused) {
-      reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
-    }
+    reply.jobs.push_back(std::make_unique<wire::JobSummaryT>(std::move(job)));
   }
   return reply;
 }

@@ -398,6 +398,18 @@ Future<wire::FindRegionUsersReplyT> RegionRegistry::find_users(wire::RegionT reg
     std::erase_if(reply.jobs, [&](const auto& job) { return !is_job_recorded(region, job->id); });
     std::ranges::move(reply.jobs, std::back_inserter(users.jobs));
   }
+  // No home lists a job that is on its way to another, and the homes answer at different instants.
+  for (const auto& location : context_.get_record().job_locations) {
+    if (location->job_id != 0 && is_job_recorded(region, location->job_id) &&
+        std::ranges::count(users.jobs, location->job_id, &wire::JobSummaryT::id) == 0 &&
+        is_job_unfinished(context_.get_record(), region.group, location->job_id)) {
+      users.jobs.push_back(std::make_unique<wire::JobSummaryT>(
+          wire::JobSummaryT{.id = location->job_id, .name = location->name, .state = wire::JobState::kRunning}));
+    }
+  }
+  std::erase_if(users.jobs, [](const auto& job) {
+    return job->state != wire::JobState::kRunning && job->state != wire::JobState::kPaused;
+  });
   co_return std::move(users);
 }
 
