@@ -132,7 +132,8 @@ wire::StatusReplyT describe_record(const ClusterRecord& record, const NodeOption
                           .state = get_node_state(member->state),
                           .address = member->address,
                           .is_controller = contains_node(record.controllers, member->id),
-                          .is_dropped = member->state == wire::MemberState::kDetached && is_dropped(*member),
+                          .is_dropped = get_member_status(*member) == MemberStatus::kDropped ||
+                                        (is_dropped(*member) && is_awaiting_rebuild(record, *member)),
                           .is_disk_needed = is_awaiting_rebuild(record, *member)}));
   }
   for (const std::string& group : list_groups(record)) {

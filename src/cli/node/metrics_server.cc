@@ -82,8 +82,9 @@ std::string format_job_metrics(const wire::StatusReplyT& status) {
 
 std::string format_node_metrics(const wire::StatusReplyT& status) {
   using Node = wire::NodeStatusT;
-  return format_family("node_unreachable", "1 if the node does not answer.", status.nodes,
-                       [](const Node& node) { return node.state == wire::NodeState::kUnreachable; }) +
+  return format_family(
+             "node_unreachable", "1 if the node does not answer, until it returns or is detached.", status.nodes,
+             [](const Node& node) { return node.state == wire::NodeState::kUnreachable || node.is_dropped; }) +
          format_family("node_dirty_bytes", "Bytes with no durable copy.", status.nodes, &Node::dirty_bytes) +
          format_family("node_dirty_limit_bytes", "The dirty limit.", status.nodes, &Node::dirty_limit_bytes) +
          format_family("node_resident_bytes", "Bytes of page frames.", status.nodes, &Node::resident_bytes) +
