@@ -86,3 +86,17 @@ def test_checkpoint_waits_for_a_script_that_has_changed_the_space(cluster, tmp_p
     cluster.run("run", "--name=job", "--tasks=1", "--on=2", "--background", "--", "sh", "-c", script, "sh", *command)
     wait_until(lambda: cluster.run("logs", "job").stdout == "imported\n", "the job imports the region")
     assert cluster.run_json("checkpoint", "--deadline=10s", exit_code=1)["result"] == "failed"
+
+
+def test_new_jobs_replace_those_that_are_done_before_one_that_has_failed(cluster):
+    """L963. A home keeps 128 jobs."""
+    cluster.create(1, checkpoint_interval="off")
+    start_job(cluster)
+    cluster.run("checkpoint")
+    cut = crash_job(cluster)
+    for index in range(130):
+        cluster.run("run", f"--name=short{index}", "--tasks=1", "--", "true")
+    cluster.run("checkpoint")
+    assert cluster.run_json("wait", "job", exit_code=1)["last_good_cut"] == cut
+    names = [job["name"] for job in cluster.get_status()["jobs"]]
+    assert len(names) == 128 and "short0" not in names

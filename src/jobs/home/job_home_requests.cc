@@ -39,6 +39,14 @@ bool is_finished(const Job& job) {
   return job.get_record().state == JobState::kDone || job.get_record().state == JobState::kFailed;
 }
 
+/// The lowest is replaced first. A failed job takes its restart cut with it, so those go last, by their progress.
+auto get_eviction_rank(const Job& job) {
+  const wire::JobRecordT& record = job.get_record();
+  const bool may_be_restarted = record.state == JobState::kFailed && record.reason != kCancelledReason;
+  const auto idle_seconds = static_cast<int64_t>(job.get_summary().seconds_since_step);
+  return std::tuple(!is_finished(job), may_be_restarted ? record.step_index : 0, -idle_seconds, record.creation_index);
+}
+
 wire::JobSummaryT summarize_for_user(const wire::JobRecordT& record) {
   wire::JobSummaryT summary = summarize_record(record);
   summary.untruncated_files = list_inexact_files(record);
@@ -209,9 +217,8 @@ uint64_t JobHome::get_next_creation_index() const {
 
 Result<> JobHome::make_room_for_job() {
   if (jobs_.size() >= kMaxJobCount || (!jobs_.empty() && cluster_.get_job_count() >= kMaxClusterJobCount)) {
-    const auto oldest = std::ranges::min_element(jobs_, {}, [](const auto& entry) {
-      return std::pair(!is_finished(*entry.second), entry.second->get_record().creation_index);
-    });
+    const auto oldest =
+        std::ranges::min_element(jobs_, {}, [](const auto& entry) { return get_eviction_rank(*entry.second); });
     if (is_finished(*oldest->second)) {
       remove_job(oldest->first).detach();
     } else if (jobs_.size() >= kMaxJobCount) {
