@@ -22,9 +22,15 @@ void DischargeDetector::Decline::record_level(TimePoint now, std::optional<doubl
   }
   if (level && new_level && *new_level < *level) {
     start_time = decrease_count++ == 0 ? now : start_time;
+    // A gauge of a few bars falls in large steps, which are further apart than kDeclineTimeout.
+    const bool is_large = *level - *new_level > kMinDecrease;
+    if (std::exchange(was_decrease_large, is_large) && is_large && now - last_decrease_time <= kLowDeclineTimeout) {
+      ++decrease_count;
+    }
     last_decrease_time = now;
     total_decrease += *level - *new_level;
   }
+  was_decrease_large = was_decrease_large && new_level && new_level <= level;
   level = new_level;
 }
 

@@ -32,6 +32,8 @@ class DischargeDetector {
     int decrease_count = 0;
     TimePoint start_time;
     TimePoint last_decrease_time;
+    /// Whether the last change was a decrease that would count as an outage if another reading confirmed it.
+    bool was_decrease_large = false;
   };
 
   Duration deadline_;

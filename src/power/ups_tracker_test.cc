@@ -115,6 +115,16 @@ TEST_F(UpsTrackerTest, SelfDischargeJitterAndARecalibrationAreNoOutage) {
   EXPECT_TRUE(is_outage(1s, 69));
 }
 
+// W956.
+TEST_F(UpsTrackerTest, LargeDecreasesOfACoarseGaugeAreAnOutage) {
+  const auto is_outage = [this](Duration duration, int percent) {
+    return poll(duration, UpsReading{.source = Source::kMains, .charge = percent / 100.0}).is_on_battery;
+  };
+  EXPECT_FALSE(is_outage(1s, 100) || is_outage(1s, 75) || is_outage(125s, 75));
+  EXPECT_TRUE(is_outage(1s, 50));
+  EXPECT_FALSE(is_outage(1h, 50) || is_outage(1s, 40));
+}
+
 TEST_F(UpsTrackerTest, AFallingRuntimeIsAnOutageOnlyWhileDischarging) {
   for (const bool is_discharging : {false, true}) {
     wire::UpsReportT report;
