@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace floe::ocean {
 namespace {
@@ -44,6 +45,21 @@ void rotate_to_origin(Axis& axis) {
   std::rotate(axis.file_indices.begin(), axis.file_indices.begin() + (first - axis.coordinates.begin()),
               axis.file_indices.end());
   std::rotate(axis.coordinates.begin(), first, axis.coordinates.end());
+}
+
+/// A regional file that straddles its own origin has its edges in the middle: moves them to the ends.
+void rotate_to_inner_gap(Axis& axis) {
+  constexpr double kMinGapRatio = 3;
+  std::vector<double> gaps(axis.coordinates.size());
+  std::adjacent_difference(axis.coordinates.begin(), axis.coordinates.end(), gaps.begin());
+  gaps.front() = axis.coordinates.front() + kFullCircle - axis.coordinates.back();
+  const auto index = std::ranges::max_element(gaps) - gaps.begin();
+  const double largest_gap = std::exchange(gaps[index], 0);
+  if (largest_gap > kMinGapRatio * std::ranges::max(gaps)) {
+    std::for_each_n(axis.coordinates.begin(), index, [](double& longitude) { longitude += kFullCircle; });
+    std::ranges::rotate(axis.coordinates, axis.coordinates.begin() + index);
+    std::ranges::rotate(axis.file_indices, axis.file_indices.begin() + index);
+  }
 }
 
 }  // namespace
@@ -105,6 +121,7 @@ Result<Axis> make_longitude_axis(std::vector<double> values) {
     axis->coordinates.pop_back();
     axis->file_indices.pop_back();
   }
+  rotate_to_inner_gap(*axis);
   axis->is_periodic = get_wrap_gap() < 1.5 * spacing;
   if (axis->is_periodic) {
     rotate_to_origin(*axis);
