@@ -143,9 +143,10 @@ Future<> ControllerSelector::adjust_controllers() {
   }
   const uint64_t revocation_hash = hash_bytes(record.revocation_list);
   const bool has_new_revocation = revocation_hash != record.ensemble_revocation_hash;
+  // A freeze's own commits must not start a renewal while the machines halt, but snapshots may go on for weeks.
+  const uint64_t max_written_bytes = kMaxEnsembleWrittenBytes * (stops_.is_frozen() ? 2 : 1);
   const bool needs_renewal =
-      !cuts_.is_freezing() &&
-      (has_new_revocation || (context_.writer.get_written_bytes() > kMaxEnsembleWrittenBytes && !stops_.is_frozen()));
+      !cuts_.is_freezing() && (has_new_revocation || context_.writer.get_written_bytes() > max_written_bytes);
   if (controllers.empty() ||
       (controllers == record.controllers && !needs_renewal &&
        std::ranges::all_of(controllers, [this](NodeId node) { return has_working_member(node); }))) {
