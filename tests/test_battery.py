@@ -245,3 +245,20 @@ def test_a_suspend_during_a_long_step_defeats_no_freeze(cluster, logind, has_wai
     if has_waiting_writer:
         start_workload(cluster, 1, "fill", region="read")
     assert cluster.run_json("freeze", "--alarm", exit_code=None)["result"] == "completed"
+
+
+def test_battery_node_keeps_a_reloaded_rate_when_it_rejoins(cluster):
+    """H968."""
+    cluster.create(3)
+    cluster.run("up", "--node", 3, "--battery")
+    log_path = cluster.get_node_directory(3) / "log"
+    cluster.set_rates(3, network_rate="1MB/s")
+    wait_until(lambda: "reloaded the rates" in log_path.read_text(), "node 3 has the rate")
+    write_supply(cluster, 3, status="Discharging", capacity=4)
+    wait_for_node_states(cluster, [3], "detached")
+    write_supply(cluster, 3, status="Charging", capacity=80)
+    wait_for_node_states(cluster, [3], "active")
+    run_workload(cluster, 0, "fill", size="3MiB")
+    start_time = time.monotonic()
+    run_workload(cluster, 3, "verify")
+    assert time.monotonic() - start_time > 2

@@ -162,7 +162,7 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
                                                .credentials = credentials,
                                                .bytes_per_second = configuration.network_rate});
   FLOE_RETURN_IF_ERROR(network);
-  RateReloader rate_reloader(loop, configuration_path, **disk, **network);
+  RateReloader rate_reloader(loop, configuration_path, configuration, **disk, **network);
   EtcdMetadataStore metadata(loop, options.id, configuration.disk_directory / "etcd", credentials);
   std::error_code path_error;
   TaskFileSyncer task_files(loop, std::filesystem::canonical(configuration.disk_directory, path_error));

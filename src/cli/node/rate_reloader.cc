@@ -4,13 +4,13 @@
 
 #include <csignal>
 
-#include "cli/node/node_configuration.h"
-
 namespace floe::cli {
 
-RateReloader::RateReloader(EventLoop& loop, Path configuration_path, DirectDisk& disk, TlsNetwork& network)
+RateReloader::RateReloader(EventLoop& loop, Path configuration_path, NodeConfiguration& configuration, DirectDisk& disk,
+                           TlsNetwork& network)
     : signals_(loop.get_context(), SIGHUP),
       configuration_path_(std::move(configuration_path)),
+      configuration_(configuration),
       disk_(disk),
       network_(network) {
   wait_for_signal();
@@ -31,6 +31,8 @@ void RateReloader::reload_rates() {
     spdlog::error("the rates are unchanged: {}", configuration.error().message);
     return;
   }
+  configuration_.disk_rate = configuration->disk_rate;
+  configuration_.network_rate = configuration->network_rate;
   disk_.set_rate(configuration->disk_rate);
   network_.set_rate(configuration->network_rate);
   spdlog::info("reloaded the rates: disk_rate is {} B/s and network_rate is {} B/s (0 is unlimited)",

@@ -3,16 +3,19 @@
 #include <asio/signal_set.hpp>
 
 #include "cli/files.h"
+#include "cli/node/node_configuration.h"
 #include "linux/disk/direct_disk.h"
 #include "linux/network/tls_network.h"
 
 namespace floe::cli {
 
 /// Applies `disk_rate` and `network_rate` from a node's configuration file at each SIGHUP. An invalid file is logged
-/// and changes nothing. `loop`, `disk` and `network` must outlive it.
+/// and changes nothing. It also stores the rates in `configuration`, from which a node that rejoins is
+/// built. The references must outlive it.
 class RateReloader {
  public:
-  RateReloader(EventLoop& loop, Path configuration_path, DirectDisk& disk, TlsNetwork& network);
+  RateReloader(EventLoop& loop, Path configuration_path, NodeConfiguration& configuration, DirectDisk& disk,
+               TlsNetwork& network);
 
  private:
   void wait_for_signal();
@@ -20,6 +23,7 @@ class RateReloader {
 
   asio::signal_set signals_;
   Path configuration_path_;
+  NodeConfiguration& configuration_;
   DirectDisk& disk_;
   TlsNetwork& network_;
 };
