@@ -1,4 +1,4 @@
-"""A call on a view or a section changes exactly the elements that the language's own assignment changes, or is refused."""
+"""A call on a view or a section changes the elements that the language's own assignment changes, or is refused."""
 
 import random
 
@@ -158,7 +158,8 @@ FORTRAN_CASE = """
     expected = values
     call floe_exchange(task, floe_transfers(0, source{key}), floe_transfers(0, {section}), status)
     if (status == FLOE_OK) expected{key} = source{key}
-    if (status /= FLOE_OK .and. (status /= FLOE_INVALID_ARGUMENT .or. .not. {may_refuse})) error stop 'refused {section}'
+    if (status /= FLOE_OK .and. (status /= FLOE_INVALID_ARGUMENT .or. .not. {may_refuse})) &
+      error stop 'refused {section}'
     if (any(abs({whole} - expected) > 0) .or. any(abs(cells%u - 7) > 0) .or. any(abs(real(waves) - 7) > 0)) &
       error stop 'wrong result for {section}'
 """
@@ -187,3 +188,16 @@ def test_fortran_exchanges_random_sections_or_refuses(installation, shared_clust
     source.write_text(FORTRAN_PROGRAM.format(cases="".join(FORTRAN_CASE.format(**case) for case in cases)))
     program = installation.compile_program(source, flag, "-Wno-uninitialized")
     installation.run_job(shared_cluster.directory, f"--name={name}", "--tasks=1", "--", program)
+
+
+@pytest.mark.xfail(strict=True, reason="W955: the node takes Fortran order for a caller that has no unsigned type")
+def test_python_array_in_fortran_order_is_not_opened_with_another_sign(run_script):
+    output = run_script("""
+        client = floe.connect()
+        client.open_array("signed", (2, 3), "int32", "F")[:] = -1
+        try:
+            print(client.open_array("signed", (2, 3), "uint32", "F").max())
+        except floe.InvalidArgumentError:
+            print("refused")
+    """)
+    assert output == "refused\n"

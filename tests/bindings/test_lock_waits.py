@@ -57,3 +57,42 @@ def test_waiter_ends_when_its_node_dies(cluster, launcher, lock_waits):
 ])
 def test_wait_within_one_process(installation, shared_cluster, launcher, lock_waits, case):
     installation.run(*launcher, lock_waits, case, uuid.uuid4().hex, socket=shared_cluster.get_socket(0))
+
+
+POLLING_PROGRAM = """
+#include <errno.h>
+#include <floe/floe.h>
+#include <poll.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <stdlib.h>
+static sem_t* semaphores;
+static void* pass_semaphore(void* argument) {
+  for (int count = 0; count < 2000; ++count) {
+    sem_wait(&semaphores[(long)argument]);
+    if (poll(NULL, 0, 1) < 0 && errno == EINTR) exit(3);
+    sem_post(&semaphores[1 - (long)argument]);
+  }
+  return NULL;
+}
+int main(void) {
+  floe_client* client;
+  floe_region region;
+  if (floe_connect(NULL, &client) || floe_open_region(client, "polling", 4096, &region)) return 1;
+  semaphores = region.address;
+  sem_init(&semaphores[0], 1, 1);
+  sem_init(&semaphores[1], 1, 0);
+  pthread_t thread;
+  pthread_create(&thread, NULL, pass_semaphore, (void*)1);
+  pass_semaphore(NULL);
+  return pthread_join(thread, NULL);
+}
+"""
+
+
+@pytest.mark.xfail(reason="H969: the signal that ends a wait can arrive after it", raises=AssertionError)
+def test_call_after_a_wait_is_not_interrupted(installation, shared_cluster, tmp_path):
+    source = tmp_path / "polling.c"
+    source.write_text(POLLING_PROGRAM)
+    program = installation.compile_program(source)
+    assert installation.run(program, socket=shared_cluster.get_socket(0), exit_code=None).returncode == 0
