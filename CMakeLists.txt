@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(floe VERSION 0.1.0 DESCRIPTION "Shared virtual memory that freezes to disk before a UPS dies" LANGUAGES C CXX)
+project(floe VERSION 0.2.0 DESCRIPTION "Shared virtual memory that freezes to disk before a UPS dies" LANGUAGES C CXX)
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)

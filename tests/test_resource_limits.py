@@ -10,29 +10,15 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.seals import SEAL_HEADER_SIZE, find_field, write_seal
 from harness.ups import MockUpsd
 from harness.workload import run_workload, start_workload
-
-SEAL_HEADER_SIZE = 16
-
-
-def find_field(data, reference_offset, field_index):
-    """Returns the offset of a field of the FlatBuffers table that the word at `reference_offset` refers to."""
-    table_offset = reference_offset + struct.unpack_from("<I", data, reference_offset)[0]
-    vtable_offset = table_offset - struct.unpack_from("<i", data, table_offset)[0]
-    return table_offset + struct.unpack_from("<H", data, vtable_offset + 4 + 2 * field_index)[0]
 
 
 def set_sealed_epoch(path, epoch):
     seal = bytearray(path.read_bytes())
     struct.pack_into("<I", seal, find_field(seal, find_field(seal, SEAL_HEADER_SIZE, 4), 7), epoch)
-    (checksum,) = struct.unpack_from("<I", seal, 8)  # The format version seeds the CRC32C.
-    for byte in seal[SEAL_HEADER_SIZE:]:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = (checksum >> 1) ^ (checksum & 1) * 0x82F63B78
-    struct.pack_into("<I", seal, 12, checksum)
-    path.write_bytes(seal)
+    write_seal(path, seal)
 
 
 @pytest.mark.parametrize("epoch", [2**26 - 40, 2**26 + 16], ids=["nearly exhausted", "exhausted"])

@@ -10,6 +10,7 @@
 #include "client/cancellation_blocker.h"
 #include "ipc/unix_socket.h"
 #include "wire/admin.fbs.h"
+#include "wire/client_version.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -91,12 +92,17 @@ Result<Packet> NodeConnection::call_packet(Packet request, Duration timeout, ipc
   FLOE_RETURN_IF_ERROR(check_not_inherited());
   FLOE_RETURN_IF_ERROR(ipc::check_frame_size(ipc::get_frame_size(request)));
   const Deadline deadline = timeout < kForever ? Deadline(std::chrono::steady_clock::now() + timeout) : std::nullopt;
+  // A node of version 1 would obey any request, without the fields that it does not know.
+  if (node_version_ != wire::kClientProtocolVersion && !wire::is_outage_request(request)) {
+    FLOE_RETURN_IF_ERROR(call_packet(wire::encode(wire::PingRequestT{}), timeout, {}));
+    FLOE_RETURN_IF_ERROR(wire::check_client_protocol(wire::kClientProtocolVersion, node_version_));
+  }
 
   std::unique_lock lock(mutex_);
   const uint64_t request_id = ++request_count_;
   PendingCall& call = pending_calls_[request_id];
   lock.unlock();
-  wire::set_envelope(request, wire::MessageKind::kRequest, request_id, generation_);
+  wire::set_envelope(request, wire::MessageKind::kRequest, request_id, generation_, wire::kClientProtocolVersion);
   const Result<bool> is_sent = send_frame(ipc::OutgoingFrame(std::move(request), std::move(descriptors)), deadline);
   lock.lock();
   if (!is_sent) {
@@ -220,8 +226,10 @@ void NodeConnection::receive_reply(std::unique_lock<std::mutex>& lock, Deadline 
 void NodeConnection::deliver_reply(Packet reply) {
   const Result<wire::Envelope> envelope = wire::read_envelope(reply);
   if (!envelope) {
-    record_failure(envelope.error());
-  } else if (const auto call = pending_calls_.find(envelope->request_id); call != pending_calls_.end()) {
+    return record_failure(envelope.error());
+  }
+  node_version_ = wire::get_client_protocol_version(*envelope);
+  if (const auto call = pending_calls_.find(envelope->request_id); call != pending_calls_.end()) {
     call->second.reply = std::move(reply);
     call->second.wakeup.notify_one();
   } else {

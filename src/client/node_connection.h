@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <memory>
@@ -111,6 +112,8 @@ class NodeConnection {
   std::string socket_path_;
   pid_t process_id_ = ::getpid();
   Generation generation_ = kAnyGeneration;
+  /// The client protocol version of the node's last reply, or 0 before the first.
+  std::atomic<uint64_t> node_version_ = 0;
   Callback disconnect_handler_;
   std::timed_mutex send_mutex_;
   std::optional<ipc::OutgoingFrame>

@@ -31,6 +31,12 @@ Error make_version_error(std::string_view what, uint32_t format_version, uint32_
                     what, format_version, newest_version);
 }
 
+bool has_duplicate_part(const ClusterRecord& record) {
+  return std::ranges::adjacent_find(record.cuts, [](const auto& first, const auto& second) {
+           return first->id == second->id && first->group == second->group;
+         }) != record.cuts.end();
+}
+
 }  // namespace
 
 Buffer encode_seal(const wire::SealT& seal) {
@@ -52,11 +58,15 @@ Result<wire::SealT> decode_seal(const Buffer& bytes) {
   if (header.magic != kSealMagic || header.checksum != compute_checksum(header.format_version, body)) {
     return make_error(ErrorCode::kDataLoss, "the seal does not match its checksum");
   }
-  if (header.format_version != kSealFormatVersion) {
+  if (header.format_version == 0 || header.format_version > kSealFormatVersion) {
     return make_version_error("seal", header.format_version, kSealFormatVersion);
   }
   Result<wire::SealT> seal = wire::deserialize<wire::SealT>(body);
   if (seal && seal->record) {
+    // The other disks' seals have the same version of the record, whole.
+    if (has_duplicate_part(*seal->record)) {
+      return make_error(ErrorCode::kDataLoss, "a release without groups has rewritten the seal");
+    }
     FLOE_RETURN_IF_ERROR(validate_record(*seal->record));
   }
   return seal;

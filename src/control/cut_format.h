@@ -9,14 +9,16 @@
 
 namespace floe {
 
-inline constexpr uint32_t kSealFormatVersion = 1;
+/// Raise it with every release that stores anything new, anywhere. A node reads its seal before all else, so an earlier
+/// release then exits, and cannot rewrite the record without the fields that it does not know.
+inline constexpr uint32_t kSealFormatVersion = 2;
 /// The version of new cuts. Version 2 added packed manifests, 3 compressed stripes, and 4 packed units and groups.
 inline constexpr uint32_t kCutFormatVersion = 4;
 
 inline constexpr const char* kSealFileName = "seal";
 
 Buffer encode_seal(const wire::SealT& seal);
-/// Fails with kDataLoss if `bytes` are damaged, and with kInvalidArgument if they have another format version.
+/// Fails with kDataLoss if `bytes` are damaged, and with kInvalidArgument if they have an unknown format version.
 Result<wire::SealT> decode_seal(const Buffer& bytes);
 
 Future<wire::CutRootT> read_cut_root(Store& store, wire::BlobT blob);

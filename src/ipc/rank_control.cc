@@ -25,7 +25,13 @@ Result<RankControl*> map_rank_control(const std::filesystem::path& path, bool mu
   if (address == MAP_FAILED) {
     return make_system_error("cannot map {}", path.native());
   }
-  return must_create ? new (address) RankControl() : static_cast<RankControl*>(address);
+  RankControl* const control = must_create ? new (address) RankControl() : static_cast<RankControl*>(address);
+  if (control->layout_version != RankControl::kLayoutVersion) {
+    return make_error(ErrorCode::kConflict,
+                      "the node's release uses version {} of a rank's memory, and this libfloe uses version {}",
+                      control->layout_version, RankControl::kLayoutVersion);
+  }
+  return control;
 }
 
 void increment_and_wake(std::atomic<uint32_t>& count) {

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <cstddef>
 #include <filesystem>
 #include <vector>
 
@@ -22,6 +23,8 @@ inline constexpr const char* kRankControlVariable = "FLOE_RESTART_CONTROL";
 struct RankControl {
   static constexpr uint64_t kUndecidedCall = 0;
   static constexpr uint64_t kNoCall = UINT64_MAX;
+  /// Raise it with any change of the members.
+  static constexpr uint32_t kLayoutVersion = 0;
   using Message = std::array<char, 512>;
 
   // Written by the rank.
@@ -34,6 +37,9 @@ struct RankControl {
   Message rank_failure;
   /// The calls of floe_complete_save. The agent waits on it.
   std::atomic<uint32_t> completion_count;
+
+  /// The agent's. It has this offset in every version.
+  uint32_t layout_version = kLayoutVersion;
 
   // Written by the agent.
   alignas(64) std::atomic<uint64_t> save_call = kNoCall;
@@ -49,8 +55,9 @@ struct RankControl {
   /// each path, and another the last.
   std::array<char, 32 << 10> flushed_paths;
 };
+static_assert(offsetof(RankControl, layout_version) == 540);
 
-/// Maps the file until the process exits. With `must_create`, creates it first.
+/// Maps the file until the process exits. With `must_create`, creates it first. Refuses another layout version.
 Result<RankControl*> map_rank_control(const std::filesystem::path& path, bool must_create);
 
 /// Increments `count`, which is in a RankControl, and wakes those that wait on it.

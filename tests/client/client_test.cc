@@ -22,6 +22,7 @@
 #include "ipc/userfault.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
+#include "wire/client_version.h"
 
 namespace floe {
 namespace {
@@ -545,7 +546,7 @@ TEST_F(ClientTest, KilledNodeRevokesAccessAndLeavesReplaceableSocket) {
 TEST_F(ClientTest, ClientThatNeverReadsIsPaused) {
   const FileDescriptor socket = *ipc::connect_unix_socket(socket_path);
   const auto send_request = [&](Packet request) {
-    wire::set_envelope(request, wire::MessageKind::kRequest, 1, kAnyGeneration);
+    wire::set_envelope(request, wire::MessageKind::kRequest, 1, kAnyGeneration, wire::kClientProtocolVersion);
     EXPECT_TRUE(*ipc::OutgoingFrame(request).send(socket.get()));
   };
   for (int index = 0; index < 20; ++index) {

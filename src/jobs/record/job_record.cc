@@ -58,7 +58,7 @@ Result<std::vector<wire::JobRecordT>> parse_snapshot(const Buffer& bytes) {
   // A snapshot may be a slice of a manifest, which need not be aligned.
   const auto snapshot = wire::deserialize<wire::JobSnapshotT>(Buffer::copy_from(bytes.span()).span());
   FLOE_RETURN_IF_ERROR(snapshot);
-  if (snapshot->format_version != kJobSnapshotVersion) {
+  if (snapshot->format_version == 0 || snapshot->format_version > kJobSnapshotVersion) {
     return make_error(ErrorCode::kDataLoss, "it has format version {}, but this release reads version {}",
                       snapshot->format_version, kJobSnapshotVersion);
   }

@@ -19,7 +19,7 @@ inline constexpr uint32_t kMaxTaskCount = 65536;
 inline constexpr uint32_t kMaxTasksPerNode = 256;
 /// The program, arguments, environment and directory together.
 inline constexpr size_t kMaxCommandSize = size_t{1} << 20;
-inline constexpr uint32_t kJobSnapshotVersion = 1;
+inline constexpr uint32_t kJobSnapshotVersion = 2;
 
 /// Checks what does not depend on the cluster.
 Result<> validate_run_request(const wire::RunJobRequestT& request);

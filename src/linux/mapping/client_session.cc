@@ -10,6 +10,7 @@
 #include "linux/network/task_socket_registry.h"
 #include "wire/admin.fbs.h"
 #include "wire/client.fbs.h"
+#include "wire/client_version.h"
 #include "wire/task_protocol.h"
 #include "wire/transfer_limit.h"
 
@@ -153,7 +154,11 @@ Result<> ClientSession::handle_request(const Packet& request) {
       complete_call(call_id, wire::encode_error(descriptors.error()));
     }
   };
-  if (end_error_) {
+  const Result<> version_check =
+      wire::check_client_protocol(wire::get_client_protocol_version(*envelope), wire::kClientProtocolVersion);
+  if (!version_check && !wire::is_outage_request(request)) {
+    complete_call(call_id, wire::encode_error(version_check.error()));
+  } else if (end_error_) {
     complete_call(call_id, wire::encode_error(*end_error_));
   } else if (envelope->type == wire::get_type_id<wire::RegisterMappingRequestT>()) {
     complete_with_descriptors(register_mapping(request));
@@ -241,7 +246,7 @@ void ClientSession::complete_call(uint64_t call_id, Packet reply, ipc::Descripto
     }
   }
   reply.header = Buffer::copy_from(reply.header.span());  // The handler may give one packet to several sinks.
-  wire::set_envelope(reply, wire::MessageKind::kReply, call.request_id, generation_);
+  wire::set_envelope(reply, wire::MessageKind::kReply, call.request_id, generation_, wire::kClientProtocolVersion);
   reserved_size_ = reserved_size_ - call.reserved_size + ipc::get_frame_size(reply);
   replies_.emplace_back(std::move(reply), std::move(descriptors));
   if (replies_.size() == 1) {

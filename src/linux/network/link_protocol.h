@@ -23,7 +23,7 @@ static_assert(std::endian::native == std::endian::little, "the structures below 
 /// Fills a jumbo frame.
 inline constexpr size_t kPaddingSize = 9216;
 inline constexpr uint32_t kLinkMagic = 0x454f4c46;  // "FLOE"
-inline constexpr uint32_t kLinkProtocolVersion = 8;
+inline constexpr uint32_t kLinkProtocolVersion = 9;
 
 /// The dialer sends its hello first, and the acceptor answers even if it then refuses the connection.
 /// A hello ends its TLS record.
