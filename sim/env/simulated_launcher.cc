@@ -187,16 +187,19 @@ Result<std::shared_ptr<SharedMemory>> SimulatedLauncher::create_shared_memory(si
   return std::shared_ptr<SharedMemory>(memory);
 }
 
-Future<std::vector<std::string>> SimulatedLauncher::roll_back_files(FileRollback rollback) {
-  std::vector<std::string> paths(files_->roll_back_file(rollback) ? 0 : 1, kFilePath);
-  if (!files_->has_complete_logs(rollback)) {
-    paths.push_back(rollback.location.working_directory + "/");
+Future<FileRollbackResult> SimulatedLauncher::roll_back_files(FileRollback rollback) {
+  FileRollbackResult result;
+  if (!rollback.is_check_only && !files_->roll_back_file(rollback)) {
+    result.named_paths.emplace_back(kFilePath);
   }
-  return paths;
+  if (!files_->has_complete_logs(rollback)) {
+    result.named_paths.push_back(rollback.location.working_directory + "/");
+  }
+  return result;
 }
 
-Future<> SimulatedLauncher::expire_undo_logs(UndoLogLocation location, FileVersion first_version) {
-  files_->expire_origins(location.job_id, first_version);
+Future<> SimulatedLauncher::expire_undo_logs(UndoLogExpiry expiry) {
+  files_->expire_origins(expiry.location.job_id, expiry.first_version);
   return Ok{};
 }
 

@@ -114,8 +114,8 @@ class SimulatedLauncher : public TaskLauncher, public AsyncScope {
                                                       std::vector<AppendFileTruncation> /*truncations*/) override {
     return std::vector<AppendFileStatus>(paths.size(), {.is_known = true});
   }
-  Future<std::vector<std::string>> roll_back_files(FileRollback rollback) override;
-  Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) override;
+  Future<FileRollbackResult> roll_back_files(FileRollback rollback) override;
+  Future<> expire_undo_logs(UndoLogExpiry expiry) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths, std::vector<std::string> loaded_paths) override;
   std::vector<uint32_t> list_cores() const override { return {0}; }

@@ -26,6 +26,7 @@ void convert_job(wire::JobRecordT& record, Generation generation, uint64_t load_
     record.source_write_version = (record.saves ? record.saves->last_file_version : record.source_file_version) + 1;
     record.source_undo_directory = source_undo_directory;
   }
+  record.first_log_version = 0;
   request.undo_log_id = mix_bits(record.id ^ load_id) | 1;
   record.file_version = make_file_version(generation, 0);
   for (wire::YieldedSteps& steps : record.yielded_steps) {

@@ -100,6 +100,8 @@ class Participant : public AsyncScope, private JobCluster {
   bool is_job_in_abandoned_cut(uint64_t job_id) const override;
   bool can_delete_removed_job(const std::string& group, uint64_t job_id) const override;
   uint64_t find_oldest_file_version(uint64_t job_id) const override;
+  std::map<uint64_t, uint64_t> list_base_file_versions(const std::string& group) const override;
+  bool has_run_without_logs(const std::string& group, uint64_t job_id, uint64_t step_index) const override;
   bool is_cluster_frozen() const override { return replica_.get_record().mode == wire::Mode::kFrozen; }
   bool is_holding_for_checkpoint() const override { return directive_.must_hold_jobs && !directive_.is_freezing; }
   bool is_freeze_pending() const override { return directive_.must_flush_eagerly || directive_.must_pause_reads; }

@@ -13,11 +13,6 @@ namespace {
 /// Bounds the delay of a job's end, pause or move by the sync of its tasks' files.
 constexpr Duration kTaskFileSyncTimeout = 5s;
 
-/// Whether `job`, of a cut, is the job with `job_id`, and a restore of that cut would roll its files back.
-bool needs_files(const wire::JobSummaryT& job, uint64_t job_id) {
-  return job.id == job_id && (can_resume(job.state) || job.state == wire::JobState::kDone);
-}
-
 /// Whether `is_selected` accepts a job of a retained cut that the live space does not descend from.
 bool has_abandoned_job(const ClusterRecord& record, auto is_selected) {
   std::map<std::string, int64_t> ancestor_by_group;
@@ -195,7 +190,7 @@ bool Participant::is_file_in_abandoned_cut(uint64_t job_id, uint64_t path_hash) 
 }
 
 bool Participant::is_job_in_abandoned_cut(uint64_t job_id) const {
-  return has_abandoned_job(replica_.get_record(), [&](const auto& job) { return needs_files(*job, job_id); });
+  return has_abandoned_job(replica_.get_record(), [&](const auto& job) { return job->id == job_id; });
 }
 
 bool Participant::can_delete_removed_job(const std::string& group, uint64_t job_id) const {
@@ -206,10 +201,35 @@ uint64_t Participant::find_oldest_file_version(uint64_t job_id) const {
   uint64_t version = UINT64_MAX;
   for (const auto& cut : replica_.get_record().cuts) {
     for (const auto& job : cut->jobs) {
-      version = needs_files(*job, job_id) ? std::min(version, job->file_version) : version;
+      version = job->id == job_id ? std::min(version, job->file_version) : version;
     }
   }
   return version;
+}
+
+std::map<uint64_t, uint64_t> Participant::list_base_file_versions(const std::string& group) const {
+  const ClusterRecord& record = replica_.get_record();
+  std::map<uint64_t, uint64_t> versions;
+  for (const auto& cut : record.cuts) {
+    if (cut->group == group && cut->id == get_group(record, group).base_cut) {
+      for (const auto& job : cut->jobs) {
+        versions[job->id] = job->file_version;
+      }
+    }
+  }
+  return versions;
+}
+
+// Such a release has not stored the times of its cuts.
+bool Participant::has_run_without_logs(const std::string& group, uint64_t job_id, uint64_t step_index) const {
+  const ClusterRecord& record = replica_.get_record();
+  const CutId base_cut = get_group(record, group).base_cut;
+  return std::ranges::any_of(record.cuts, [&](const auto& cut) {
+    const auto has_run_on = [&](const auto& job) {
+      return job->id == job_id && (job->step_index > step_index || (cut->id == base_cut && !cut->is_freeze));
+    };
+    return cut->unix_seconds == 0 && std::ranges::any_of(cut->jobs, has_run_on);
+  });
 }
 
 std::vector<NodeId> Participant::get_task_hosts() const {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "env/task_file_log.h"
+
 namespace floe {
 
 struct AppendFileStatus {
@@ -34,6 +36,8 @@ struct AppendFileTruncation {
   bool must_save_tail = false;
   /// The file is changed only if it lacks bytes of the cut that an earlier truncation has saved.
   bool is_rebuild_only = false;
+  /// The removed bytes are preserved beside the job's undo logs.
+  UndoLogLocation location;
 };
 
 }  // namespace floe

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace floe {
@@ -58,7 +59,7 @@ enum class FileEventKind : uint8_t {
   kDamaged,
   /// The task may change files without an undo log. It has no path.
   kUnlogged,
-  /// The task has made a change that needs an undo log. It has no path.
+  /// The task has added an entry to the index of the undo logs. The path is "VERSION DIRECTORY".
   kLogged,
   /// The task has loaded code. The path is "SHA256 PATH".
   kCodeLoaded,
@@ -119,6 +120,10 @@ struct UndoLogLocation {
   std::string working_directory;
   /// The job's $HOME, or empty.
   std::string home_directory;
+  /// The parents of the log directories that the job is known to have used, whatever is configured now.
+  std::vector<std::string> used_directories;
+  /// That of the job. Its rollback cancels the changes to the job's files that are under way.
+  std::string group;
 };
 
 /// `environment` has NAME=VALUE entries.
@@ -147,6 +152,42 @@ struct FileRollback {
   FileVersion source_write_version = 0;
   /// That cluster's `undo_directory`, which may be empty.
   std::string source_undo_directory;
+  /// If not 0, the index of the logs has had an entry of this version.
+  FileVersion first_log_version = 0;
+  /// The remaining logs are applied, and the working directory is named, if some are absent or damaged.
+  bool accepts_missing_logs = false;
+  /// The rollback precedes a launch, and is no part of a restore. So it proceeds only under the node's lease.
+  bool needs_lease = false;
+  /// Only `missing_log_reason` is determined.
+  bool is_check_only = false;
+  /// With `omits_shared_files`, those of the other machine's result.
+  std::vector<std::string> shared_paths;
+  /// The path and the recorded size of each `--append-file` whose size precedes the cut.
+  std::vector<std::pair<std::string, uint64_t>> append_files;
+  /// The id and the version of each other job that the same cut restores.
+  std::vector<std::pair<uint64_t, FileVersion>> other_jobs;
+};
+
+struct FileRollbackResult {
+  /// The paths that may differ from the cut, or whose replaced bytes may be another program's and are in PATH.floe-N.
+  std::vector<std::string> named_paths;
+  /// Those of them with which the job must not run on unattended.
+  std::vector<std::string> inexact_paths;
+  /// They have the bytes that the rollback has replaced.
+  std::vector<std::string> kept_directories;
+  /// What other machines may have cached, and must not restore as their local files. A directory ends in a slash.
+  std::vector<std::string> shared_paths;
+  /// Those of FileRollback::append_files to which another program has appended.
+  std::vector<std::string> shared_append_files;
+  /// If not empty, it names logs that are absent or cannot be trusted, and no file has been changed.
+  std::string missing_log_reason;
+};
+
+struct UndoLogExpiry {
+  UndoLogLocation location;
+  FileVersion first_version = 0;
+  /// The job has ended, and no retained cut can revive it, so no rollback needs the index.
+  bool is_final = false;
 };
 
 }  // namespace floe

@@ -159,10 +159,13 @@ class TaskLauncher {
   /// if a file cannot be examined. May never complete.
   virtual Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
                                                               std::vector<AppendFileTruncation> truncations) = 0;
-  /// Returns the files that it has not restored. May never complete.
-  virtual Future<std::vector<std::string>> roll_back_files(FileRollback rollback) = 0;
-  /// Deletes the job's undo logs before `first_version`. May never complete.
-  virtual Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) = 0;
+  /// Fails with kDataLoss if a log is damaged, and then changes no file. May never complete.
+  virtual Future<FileRollbackResult> roll_back_files(FileRollback rollback) = 0;
+  /// Makes the rollbacks and truncations of the jobs of `group`, or of all, end before their next change.
+  /// `wait_for_killed_processes` waits for that.
+  virtual void cancel_file_changes(const std::optional<std::string>& /*group*/) {}
+  /// Deletes the job's undo logs before `expiry.first_version`. May never complete.
+  virtual Future<> expire_undo_logs(UndoLogExpiry expiry) = 0;
 
   /// The bytes that the restart directories of MPI ranks can still take.
   virtual uint64_t measure_free_memory() const { return UINT64_MAX; }

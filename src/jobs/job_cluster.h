@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -102,10 +103,17 @@ class JobCluster {
   /// Whether a retained cut that the live space does not descend from holds the job as done, or holds a job that can
   /// resume with the append-only file.
   virtual bool is_file_in_abandoned_cut(uint64_t /*job_id*/, uint64_t /*path_hash*/) const { return false; }
-  /// Whether such a cut holds the job as running, paused or done.
+  /// Whether such a cut holds the job.
   virtual bool is_job_in_abandoned_cut(uint64_t /*job_id*/) const { return false; }
-  /// The lowest `file_version` with which a retained cut holds the job as running, paused or done, or else UINT64_MAX.
+  /// The lowest `file_version` with which a retained cut holds the job, or else UINT64_MAX.
   virtual uint64_t find_oldest_file_version(uint64_t /*job_id*/) const { return 0; }
+  /// The `file_version` of each job in the base cut of `group`, by its id.
+  virtual std::map<uint64_t, uint64_t> list_base_file_versions(const std::string& /*group*/) const { return {}; }
+  /// For a job that a release without undo logs has saved at `step_index`: whether it may have run on under that
+  /// release.
+  virtual bool has_run_without_logs(const std::string& /*group*/, uint64_t /*job_id*/, uint64_t /*step_index*/) const {
+    return false;
+  }
   /// As the function of that name in control/job_locations.h.
   virtual bool can_delete_removed_job(const std::string& /*group*/, uint64_t /*job_id*/) const { return false; }
   /// Called at the job's home once a new job exists. Its first step waits for the result, whether or not it is an

@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness import wait_until
+
 APPEND_RECORD = "with open('log', 'a') as log: print(task.step_index, file=log)"
 
 
@@ -20,6 +22,15 @@ def move_to_new_cluster(source, make_cluster, directory):
     target.run("restore", "--from", directory, "--paused")
     assert target.get_job("job")["state"] == "paused"
     return target
+
+
+def resume_job(cluster, lacks_logs):
+    """A job whose files the source's undo logs cannot restore is paused again, once."""
+    cluster.run("resume", "job", exit_code=None if lacks_logs else 0)
+    if lacks_logs:
+        wait_until(lambda: "could not roll back" in cluster.get_job("job")["reason"], "the rollback fails")
+        wait_until(lambda: cluster.get_job("job")["state"] == "paused", "the job is paused")
+        cluster.run("resume", "job")
 
 
 def finish_job(cluster, jobs):
@@ -64,7 +75,7 @@ def test_directory_is_named_if_the_undo_logs_have_expired(cluster, make_cluster,
         cluster.run("checkpoint")
     logged_step_index = cluster.get_job("job")["step_index"]
     target = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
-    target.run("resume", "job")
+    resume_job(target, lacks_logs=has_written)
     target.wait_for_step("job", logged_step_index)
     report, records = finish_job(target, jobs)
     assert len(records) > len(set(records)) and report["untruncated_files"] == [f"{tmp_path}/"]
@@ -79,7 +90,7 @@ def test_second_restore_of_a_backup_names_the_directory(cluster, make_cluster, j
     cluster.run("backup", tmp_path / "backup")
     for expected_paths in ([], [f"{tmp_path}/"]):
         cluster = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
-        cluster.run("resume", "job")
+        resume_job(cluster, lacks_logs=bool(expected_paths))
         advance_job(cluster)
         assert cluster.get_job("job")["untruncated_files"] == expected_paths
 
@@ -90,9 +101,9 @@ def test_second_restore_of_a_backup_has_each_record_once(cluster, make_cluster, 
     jobs.start_job("job", "--tasks=1", step=APPEND_RECORD)
     cluster.run("freeze")
     cluster.run("backup", tmp_path / "backup")
-    for _ in range(2):
+    for lacks_logs in [False, True]:
         cluster = move_to_new_cluster(cluster, make_cluster, tmp_path / "backup")
-        cluster.run("resume", "job")
+        resume_job(cluster, lacks_logs)
         advance_job(cluster)
     _, records = finish_job(cluster, jobs)
     if len(records) > len(set(records)):

@@ -23,6 +23,14 @@ def finish_job(cluster, jobs):
     return cluster.run_json("wait", "job")
 
 
+def accept_inexact_files(cluster):
+    """Resumes the job once its rollback has paused it."""
+    wait_until(lambda: cluster.get_job("job")["state"] == "paused", "the job is paused")
+    job = cluster.get_job("job")
+    assert any(path in job["reason"] for path in job["untruncated_files"])
+    cluster.run("resume", "job")
+
+
 def run_after_checkpoint(cluster, jobs, statement, setup="", options=()):
     """Starts a job, and has one step after a checkpoint run `statement`. A repetition of that step does not."""
     step = f"if exists('go'): os.unlink('go'); {statement}; open('ran', 'w').close()"
@@ -139,6 +147,8 @@ def test_restore_keeps_bytes_that_the_job_has_not_written(
     run_after_checkpoint(cluster, jobs, f"assert os.system({job_command!r}) == 0")
     subprocess.run(user_command, shell=True, check=True, cwd=jobs.directory)
     cluster.run("restore")
+    if name in ["message", "a/f", "table"] and ">>" not in job_command:  # The job has not only appended to it.
+        accept_inexact_files(cluster)
     is_named = str(jobs.directory / name) in finish_job(cluster, jobs)["untruncated_files"]
     assert (jobs.directory / name).read_text().split() == expected_text.split()
     assert is_named == (name not in ["new", "backup"])
@@ -182,6 +192,7 @@ def test_file_that_the_job_has_changed_through_a_new_link_is_named(cluster, jobs
     (jobs.directory / "input").write_text("1\n")
     run_after_checkpoint(cluster, jobs, "os.system('ln input output; echo 2 > output')")
     cluster.run("restore")
+    accept_inexact_files(cluster)
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/input", f"{jobs.directory}/output"]
 
 
@@ -192,6 +203,7 @@ def test_file_that_a_user_has_created_again_does_not_keep_an_unrelated_file(clus
     run_after_checkpoint(cluster, jobs, "assert os.system('rm command; echo 2 > data') == 0")
     (jobs.directory / "command").write_text("another command\n")
     cluster.run("restore")
+    accept_inexact_files(cluster)
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "command")]
     names = ["command", "command.floe-1", "data"]
     assert [(jobs.directory / name).read_text() for name in names] == ["another command\n", "1\n", "1\n"]
@@ -280,6 +292,7 @@ def test_file_that_is_renamed_from_or_to_an_unlogged_path_is_named(cluster, jobs
     (jobs.directory / ".cache").mkdir()
     run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0")
     cluster.run("restore")
+    accept_inexact_files(cluster)
     assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
 
 
@@ -291,6 +304,7 @@ def test_file_that_is_renamed_from_or_to_an_append_only_file_is_kept_and_named(c
     options = ["--append-file=first_log", "--append-file=second_log"]
     run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0", options=options)
     cluster.run("restore")
+    accept_inexact_files(cluster)
     expected_paths = [str(jobs.directory / name) for name in ("archive", "first_log", "second_log", "staged")]
     assert sorted(finish_job(cluster, jobs)["untruncated_files"]) == expected_paths
     assert (jobs.directory / "archive").read_text() == "first_log\n"
@@ -303,6 +317,7 @@ def test_append_only_file_in_a_renamed_directory_is_kept_and_named(cluster, jobs
     command = "mv run archive; mkdir run; echo 3 > run/log"
     run_after_checkpoint(cluster, jobs, f"assert os.system({command!r}) == 0", options=["--append-file=run/log"])
     cluster.run("restore")
+    accept_inexact_files(cluster)
     expected_paths = [str(jobs.directory / name) for name in ("archive", "archive/log", "run/log")]
     assert sorted(finish_job(cluster, jobs)["untruncated_files"]) == expected_paths
     assert [(jobs.directory / name).read_text() for name in ("archive/log", "run/data")] == ["1\n", "2\n"]
@@ -374,6 +389,7 @@ def test_restore_names_the_directory_of_a_job_that_has_set_up_io_uring(cluster, 
     cluster.create(1, checkpoint_interval="off")
     run_after_checkpoint(cluster, jobs, "ctypes.CDLL(None).syscall(425, 1, (ctypes.c_char * 120)())", "import ctypes")
     cluster.run("restore")
+    accept_inexact_files(cluster)
     assert finish_job(cluster, jobs)["untruncated_files"] == [f"{jobs.directory}/"]
 
 
@@ -543,6 +559,7 @@ def test_restore_keeps_the_file_that_a_private_mount_of_the_task_hides(cluster, 
     cluster.run("checkpoint")
     (tmp_path / "hidden/log").write_text("other note\n")
     cluster.run("restore")
+    accept_inexact_files(cluster)
     (tmp_path / "done").touch()
     assert cluster.run_json("wait", "job")["untruncated_files"] != []
     assert (tmp_path / "hidden/log").read_text() == "other note\n"

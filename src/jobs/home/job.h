@@ -371,11 +371,18 @@ class Job : public AsyncScope {
   /// Ends the processes that have files open.
   Future<> close_files();
   void capture_file_version(wire::JobRecordT& record) const;
+
+  // job_file_rollback.cc: the application of the undo logs.
+  wire::RollBackFilesRequestT make_rollback_request() const;
+  /// Fails, with the reason for the job's pause, if `node` does not find all of the logs.
+  Future<> check_undo_logs(NodeId node);
+  /// Starts to pause the job unless the rollback is exact. Never fails.
+  Future<> roll_back_files_for_launch(std::vector<NodeId> hosts, bool accepts_missing_logs);
   /// It has no timeout, since a rollback that took effect after the launch would remove new records.
-  Future<> roll_back_files(std::vector<NodeId> hosts);
-  /// Returns the paths that are not restored.
-  Future<std::vector<std::string>> apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request);
-  /// For a job that is done: undoes the rollback to an earlier cut. Never fails.
+  Future<wire::RollBackFilesReplyT> roll_back_files(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request);
+  /// Returns the merged replies.
+  Future<wire::RollBackFilesReplyT> apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request);
+  /// For a job that has ended: undoes the rollback to an earlier cut. Never fails.
   Future<> roll_back_final_files();
 
   // job_saves.cc: MPI jobs.
@@ -459,7 +466,8 @@ class Job : public AsyncScope {
   std::vector<std::string> open_files_;
   /// As in OpenFiles, at the last capture.
   bool may_have_buffers_ = false;
-  FileVersion expired_file_version_ = 0;
+  /// The `first_version` and `is_final` of the last ExpireUndoLogsRequest.
+  std::pair<FileVersion, bool> last_log_expiry_;
   /// The task that was done in the highest step. No collective of that step may wait for it.
   std::optional<uint32_t> last_done_task_;
   bool is_awaiting_callbacks_ = false;

@@ -21,21 +21,6 @@ namespace {
 constexpr Duration kListingTimeout = 3s;
 /// A checkpoint whose check of the program takes longer ends no process.
 constexpr Duration kProgramCheckTimeout = 10s;
-/// How long a restore waits for the files of a job that is done.
-constexpr Duration kFinalRollbackTimeout = 30s;
-
-/// The version of a rollback among the logs of a backup's source. It follows all of theirs, and identifies the restore.
-FileVersion make_source_rollback_version(const wire::JobRecordT& record) {
-  return (UINT64_MAX << 32 | get_undo_log_id(record)) & ~FileVersion{1};
-}
-
-std::unique_ptr<wire::JobDirectoriesT> make_directories(const wire::JobRecordT& record) {
-  const UndoLogLocation location =
-      make_undo_log_location(get_undo_log_id(record), record.request->working_directory, record.request->environment);
-  return std::make_unique<wire::JobDirectoriesT>(wire::JobDirectoriesT{.job_id = location.job_id,
-                                                                       .working_directory = location.working_directory,
-                                                                       .home_directory = location.home_directory});
-}
 
 std::string describe_unflushed_files(const std::vector<std::string>& paths, const std::string& job_name) {
   return fmt::format(
@@ -79,7 +64,7 @@ void Job::handle_file_event(const wire::TaskEventT& event) {
       record_.has_unlogged_files = true;
       break;
     case wire::TaskEventKind::kFileLogged:
-      record_.has_logged_files = true;
+      add_undo_log(record_, event.text);
       break;
     case wire::TaskEventKind::kCodeLoaded:
       add_loaded_file(record_, event.text);
@@ -149,6 +134,15 @@ Future<> Job::close_files() {
 Future<> Job::prepare_file_capture(Duration timeout) {
   open_files_.clear();
   may_have_buffers_ = false;
+  if (!can_resume(record_.state) && !std::exchange(record_.has_final_file_version, true)) {
+    // The cut holds the files as they are, also if the job was cancelled before their rollback.
+    if (record_.saves) {
+      record_.saves->last_file_version = get_file_version() + 2;
+    }
+    record_.file_version = get_file_version();
+    record_.is_file_version_stale = record_.must_roll_back_files = false;
+    record_.yielded_steps.clear();
+  }
   if (record_.is_file_version_stale && !record_.must_roll_back_files && is_stopped() &&
       (file_closing_ != FileClosing::kSkipped || hosts_.empty())) {
     record_.file_version = make_file_version(messenger_.get_generation(), cluster_.get_epoch());
@@ -193,77 +187,22 @@ std::vector<std::string> Job::list_unflushed_files() const {
 }
 
 void Job::expire_undo_logs() {
+  const FileVersion oldest_version = cluster_.find_oldest_file_version(record_.id);
   const FileVersion own_version =
-      can_resume(record_.state) || record_.state == wire::JobState::kDone ? get_step_file_version(record_) : UINT64_MAX;
-  const FileVersion version = std::min(own_version, cluster_.find_oldest_file_version(record_.id));
-  if (may_have_undo_logs(record_) && version > std::exchange(expired_file_version_, version)) {
+      record_.is_removed && oldest_version == UINT64_MAX ? UINT64_MAX : get_step_file_version(record_);
+  const FileVersion version = std::min(own_version, oldest_version);
+  const bool is_final =
+      record_.has_final_file_version && version == own_version && !cluster_.is_job_in_abandoned_cut(record_.id);
+  if (may_have_undo_logs(record_) &&
+      std::pair(version, is_final) > std::exchange(last_log_expiry_, {version, is_final})) {
     wire::ExpireUndoLogsRequestT request;
-    request.directories = make_directories(record_);
+    request.directories = make_job_directories(record_);
     request.first_version = version;
+    request.is_final = is_final;
     for (const NodeId host : list_file_hosts()) {
       messenger_.call(host, request, kFileMeasurementTimeout).detach();
     }
   }
-}
-
-Future<> Job::roll_back_files(std::vector<NodeId> hosts) {
-  wire::RollBackFilesRequestT request;
-  request.directories = make_directories(record_);
-  request.target_version = get_rollback_file_version(record_);
-  request.own_version = get_file_version();
-  request.is_listing_only = record_.is_file_version_stale;
-  request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);
-  std::vector<std::string> paths = co_await apply_undo_logs(hosts, request);
-  add_named_files(record_.damaged_files, paths);
-  const FileVersion own_version = request.own_version;
-  if (record_.source_undo_log_id != 0) {
-    request.directories->job_id = record_.source_undo_log_id;
-    request.target_version = record_.source_file_version;
-    request.own_version = make_source_rollback_version(record_);
-    request.must_log_changes = false;
-    request.source_undo_directory = record_.source_undo_directory;
-    request.source_write_version = record_.source_write_version;
-    paths = co_await apply_undo_logs(hosts, request);
-    record_.lacks_source_logs |= std::erase(paths, record_.request->working_directory + "/") > 0;
-    add_named_files(record_.damaged_files, paths);
-    record_.source_undo_log_id = 0;
-  }
-  if (std::exchange(record_.is_file_version_stale, false)) {
-    record_.file_version = own_version;
-  }
-  record_.must_roll_back_files = false;
-  co_return Ok{};
-}
-
-Future<std::vector<std::string>> Job::apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request) {
-  const auto call_host = [&](NodeId host) {
-    return call_until_served<wire::RollBackFilesReplyT>(*this, messenger_, clock_, host, request);
-  };
-  const wire::RollBackFilesReplyT first_reply = co_await call_host(hosts.front());
-  request.omits_shared_files = true;
-  std::vector<Future<wire::RollBackFilesReplyT>> calls;
-  std::transform(hosts.begin() + 1, hosts.end(), std::back_inserter(calls), call_host);
-  std::vector<wire::RollBackFilesReplyT> replies = co_await wait_for_all(std::move(calls));
-  replies.push_back(first_reply);
-  std::vector<std::string> paths;
-  for (const wire::RollBackFilesReplyT& reply : replies) {
-    add_named_files(paths, reply.unrestored_paths);
-  }
-  co_return std::move(paths);
-}
-
-// A job that can resume has its files rolled back only at its launch, since their file system may be mounted later.
-Future<> Job::roll_back_final_files() {
-  if (record_.state == wire::JobState::kDone && record_.has_files &&
-      cluster_.is_restoring_abandoned_cut(record_.request->group)) {
-    const Result<> result =
-        co_await with_timeout(clock_, roll_back_files(list_file_hosts()), kFinalRollbackTimeout).as_result();
-    if (!result) {
-      spdlog::warn("job {}: its files may lack records: {}", record_.request->name, result.error().message);
-      add_named_files(record_.damaged_files, {record_.request->working_directory + "/"});
-    }
-  }
-  co_return Ok{};
 }
 
 }  // namespace floe

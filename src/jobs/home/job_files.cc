@@ -5,6 +5,7 @@
 
 #include "jobs/home/job.h"
 #include "jobs/record/append_file_record.h"
+#include "jobs/record/observed_files.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -30,6 +31,7 @@ std::vector<NodeId> Job::list_file_hosts() const {
 Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction action, Duration timeout) {
   wire::MeasureFilesRequestT request;
   request.paths = record_.request->append_files;
+  request.directories = action != FileAction::kMeasure ? make_job_directories(record_) : nullptr;
   for (const auto& file : record_.append_files) {
     if (action != FileAction::kMeasure) {
       // The source of a job's backup may have cuts that hold the tail.
@@ -65,7 +67,13 @@ Future<Job::FileSurvey> Job::survey_files(std::vector<NodeId> hosts, FileAction 
 }
 
 Future<> Job::measure_files(Duration timeout) {
-  if (record_.append_files.empty() || !can_resume(record_.state) || is_past_save()) {
+  if (record_.append_files.empty() || !can_resume(record_.state)) {
+    co_return Ok{};
+  }
+  if (is_past_save()) {
+    for (const auto& file : record_.append_files) {
+      file->is_size_of_earlier_save = true;
+    }
     co_return Ok{};
   }
   // A file that is being truncated keeps its size, whether the hosts see it before or after that.
@@ -176,7 +184,12 @@ Future<> Job::rebuild_final_files() {
 Future<> Job::observe_restored_files() {
   co_await roll_back_final_files();
   // Within one history, only the user can have changed a finished job's file.
-  if (record_.state == wire::JobState::kDone && cluster_.is_restoring_abandoned_cut(record_.request->group) &&
+  const bool is_abandoned = cluster_.is_restoring_abandoned_cut(record_.request->group);
+  if (!can_resume(record_.state) && record_.state != wire::JobState::kDone && is_abandoned &&
+      cluster_.find_oldest_file_version(record_.id) < record_.file_version) {
+    add_untruncated_files(record_, record_.request->append_files);  // The cut lacks their final sizes.
+  }
+  if (record_.state == wire::JobState::kDone && (is_abandoned || cluster_.is_job_in_abandoned_cut(record_.id)) &&
       std::ranges::any_of(record_.append_files, &wire::AppendFileRecordT::is_final)) {
     co_return co_await rebuild_final_files();
   }
@@ -238,12 +251,7 @@ Future<> Job::prepare_launch(std::vector<NodeId> hosts) {
   const bool accepts_absent_files = record_.must_accept_program;
   co_await check_program(hosts);
   if (record_.must_roll_back_files && !is_ending()) {
-    const Result<> result = co_await roll_back_files(hosts).as_result();
-    if (!result && !is_ending()) {
-      record_.reason =
-          fmt::format("{}: fix the cause and run `floe resume {}`", result.error().message, record_.request->name);
-      runtime_.next_state = wire::JobState::kPaused;
-    }
+    co_await roll_back_files_for_launch(hosts, accepts_absent_files);
   }
   if (std::ranges::none_of(record_.append_files, &wire::AppendFileRecordT::must_truncate) || is_ending()) {
     co_return Ok{};

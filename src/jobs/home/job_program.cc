@@ -154,6 +154,9 @@ Future<> Job::wait_for_program() {
       const Result<wire::InspectFilesReplyT> files =
           co_await with_timeout(clock_, inspect_files(node), kProgramPollTimeout).as_result();
       check = files ? check_files_accepted(node, *files) : Result<>(files.error());
+      if (check && record_.must_roll_back_files) {
+        check = co_await with_timeout(clock_, check_undo_logs(node), kProgramPollTimeout).as_result();
+      }
     }
     if (!is_awaiting_program() || record_.blocking_node != node || check.has_error(ErrorCode::kTimeout)) {
       continue;

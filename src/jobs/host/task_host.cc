@@ -23,14 +23,44 @@ Future<wire::MeasureFilesReplyT> make_status_reply(Future<std::vector<AppendFile
   co_return std::move(reply);
 }
 
-Future<wire::RollBackFilesReplyT> make_rollback_reply(Future<std::vector<std::string>> paths) {
+Future<wire::RollBackFilesReplyT> make_rollback_reply(Future<FileRollbackResult> rollback) {
+  FileRollbackResult result = co_await std::move(rollback);
   wire::RollBackFilesReplyT reply;
-  reply.unrestored_paths = co_await std::move(paths);
+  reply.unrestored_paths = std::move(result.named_paths);
+  reply.inexact_paths = std::move(result.inexact_paths);
+  reply.kept_directories = std::move(result.kept_directories);
+  reply.shared_paths = std::move(result.shared_paths);
+  reply.shared_append_files = std::move(result.shared_append_files);
+  reply.missing_log_reason = std::move(result.missing_log_reason);
   co_return std::move(reply);
 }
 
 UndoLogLocation get_location(const wire::JobDirectoriesT& directories) {
-  return {directories.job_id, directories.working_directory, directories.home_directory};
+  return {directories.job_id, directories.working_directory, directories.home_directory, directories.used_directories,
+          directories.group};
+}
+
+FileRollback decode_rollback(const wire::RollBackFilesRequestT& request) {
+  FileRollback rollback{.location = get_location(*request.directories),
+                        .target_version = request.target_version,
+                        .own_version = request.own_version,
+                        .is_listing_only = request.is_listing_only,
+                        .must_log_changes = request.must_log_changes,
+                        .omits_shared_files = request.omits_shared_files,
+                        .source_write_version = request.source_write_version,
+                        .source_undo_directory = request.source_undo_directory,
+                        .first_log_version = request.first_log_version,
+                        .accepts_missing_logs = request.accepts_missing_logs,
+                        .needs_lease = request.needs_lease,
+                        .is_check_only = request.is_check_only,
+                        .shared_paths = request.shared_paths};
+  for (size_t index = 0; index < std::min(request.append_files.size(), request.append_file_sizes.size()); ++index) {
+    rollback.append_files.emplace_back(request.append_files[index], request.append_file_sizes[index]);
+  }
+  for (const wire::JobFileVersion& job : request.other_jobs) {
+    rollback.other_jobs.emplace_back(job.job_id(), job.file_version());
+  }
+  return rollback;
 }
 
 }  // namespace
@@ -89,14 +119,13 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       [this](NodeId /*home*/, auto request) { return inspect_files(std::move(request)); });
   messenger_.serve<wire::MeasureFilesRequestT>(
       [this](NodeId home, const auto& request) -> Future<wire::MeasureFilesReplyT> {
-        if (cluster_.is_node_dropped(home)) {
-          return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
-        }
+        FLOE_RETURN_IF_ERROR(check_file_request(home, request.directories.get()));
         std::vector<AppendFileTruncation> truncations;
         truncations.reserve(request.truncations.size());
         for (const auto& truncation : request.truncations) {
           truncations.push_back({truncation->size, truncation->fingerprints, truncation->versions,
-                                 truncation->absence_time, truncation->must_save_tail, truncation->is_rebuild_only});
+                                 truncation->absence_time, truncation->must_save_tail, truncation->is_rebuild_only,
+                                 request.directories ? get_location(*request.directories) : UndoLogLocation()});
         }
         return make_status_reply(launcher_.measure_files(request.paths, std::move(truncations)));
       });
@@ -107,16 +136,11 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
       });
   messenger_.serve<wire::RollBackFilesRequestT>(
       [this](NodeId home, const auto& request) -> Future<wire::RollBackFilesReplyT> {
-        if (cluster_.is_node_dropped(home)) {
-          return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
-        }
-        return make_rollback_reply(
-            launcher_.roll_back_files({get_location(*request.directories), request.target_version, request.own_version,
-                                       request.is_listing_only, request.must_log_changes, request.omits_shared_files,
-                                       request.source_write_version, request.source_undo_directory}));
+        FLOE_RETURN_IF_ERROR(check_file_request(home, request.directories.get()));
+        return make_rollback_reply(launcher_.roll_back_files(decode_rollback(request)));
       });
   messenger_.serve<wire::ExpireUndoLogsRequestT>([this](NodeId /*home*/, const auto& request) {
-    return launcher_.expire_undo_logs(get_location(*request.directories), request.first_version);
+    return launcher_.expire_undo_logs({get_location(*request.directories), request.first_version, request.is_final});
   });
   messenger_.receive<wire::RedirectJobT>([this](NodeId home, const auto& message) {
     visit_group_for_home(home, message.job_id,
@@ -148,6 +172,18 @@ TaskHost::TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random
     return reply;
   });
   serve_task_requests();
+}
+
+TaskHost::~TaskHost() { launcher_.cancel_file_changes(std::nullopt); }
+
+Result<> TaskHost::check_file_request(NodeId home, const wire::JobDirectoriesT* job) const {
+  if (cluster_.is_node_dropped(home)) {
+    return make_error(ErrorCode::kUnavailable, "node {} has been dropped", home);
+  }
+  if (job != nullptr && job->rollback_version < cluster_.get_rollback_version(job->group)) {
+    return make_error(ErrorCode::kUnavailable, "group {} has been rolled back", format_group(job->group));
+  }
+  return Ok{};
 }
 
 void TaskHost::serve_task_requests() {
@@ -272,6 +308,7 @@ Future<wire::InspectFilesReplyT> TaskHost::inspect_files(wire::InspectFilesReque
 }
 
 bool TaskHost::end_group(const std::string& group) {
+  launcher_.cancel_file_changes(group);
   return absl::erase_if(groups_, [&](const auto& entry) { return entry.second->get_job_group() == group; }) > 0;
 }
 

@@ -18,6 +18,7 @@ class TaskHost : public AsyncScope {
 
   TaskHost(wire::Router& router, wire::ClientDispatcher& clients, Random& random, TaskLauncher& launcher,
            JobCluster& cluster, BarrierObserver& observer, Generation generation, DepartureWaiter wait_for_departure);
+  ~TaskHost();
 
   /// No process is started before this call.
   void allow_launches();
@@ -45,6 +46,8 @@ class TaskHost : public AsyncScope {
   void visit_group(uint64_t job_id, auto visit);
   /// The same for a message from a home, unless `sender` has been dropped.
   void visit_group_for_home(NodeId sender, uint64_t job_id, auto visit);
+  /// Refuses a request that a later home or rollback has made void. `job` is null if it changes no file.
+  Result<> check_file_request(NodeId home, const wire::JobDirectoriesT* job) const;
   void serve_task_requests();
   /// Serves `Request` with `Future<Reply> handle(LocalTask&, ClientId, Request)`.
   template <typename Request>

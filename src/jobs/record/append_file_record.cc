@@ -31,6 +31,7 @@ void record_file_size(wire::AppendFileRecordT& file, const FileViews& views) {
     return;
   }
   file.size = get_max_view_size(views);
+  file.is_size_of_earlier_save = false;
   file.absence_time = std::ranges::min(views, {}, &wire::FileStatus::absence_time).absence_time();
   file.fingerprints.clear();
   for (const wire::FileStatus& view : views) {
@@ -88,6 +89,7 @@ void plan_truncations(wire::JobRecordT& record, bool is_rollback) {
     if (!is_rollback) {
       file.restored_versions = {kUnknownFileVersion};  // Until `apply_restored_files`.
     }
+    file.is_size_of_earlier_save |= record.saves && record.saves->stop_outcome != wire::SaveOutcome::kNone;
     file.must_truncate = true;
     file.is_unchanged = false;
   }

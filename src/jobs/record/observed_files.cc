@@ -58,6 +58,31 @@ std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::
   return changed == files.end() ? "" : get_loaded_path(*changed);
 }
 
+void add_undo_log(wire::JobRecordT& record, std::string_view text) {
+  record.has_logged_files = true;
+  FileVersion version = 0;
+  std::string directory;
+  std::istringstream fields{std::string(text)};
+  if (!std::getline(fields >> version >> std::ws, directory, '\0')) {
+    return;
+  }
+  record.first_log_version = record.first_log_version != 0 ? record.first_log_version : version;
+  if (std::ranges::count(record.used_undo_directories, directory) == 0) {
+    record.used_undo_directories.push_back(std::move(directory));
+  }
+}
+
+std::unique_ptr<wire::JobDirectoriesT> make_job_directories(const wire::JobRecordT& record) {
+  const UndoLogLocation location =
+      make_undo_log_location(get_undo_log_id(record), record.request->working_directory, record.request->environment);
+  return std::make_unique<wire::JobDirectoriesT>(wire::JobDirectoriesT{.job_id = location.job_id,
+                                                                       .working_directory = location.working_directory,
+                                                                       .home_directory = location.home_directory,
+                                                                       .used_directories = record.used_undo_directories,
+                                                                       .group = record.request->group,
+                                                                       .rollback_version = record.rollback_version});
+}
+
 void add_yielded_steps(wire::JobRecordT& record) {
   std::vector<wire::YieldedSteps>& steps = record.yielded_steps;
   std::erase_if(steps, [&](const wire::YieldedSteps& entry) { return entry.end_step_index() <= record.step_index; });

@@ -21,6 +21,9 @@ std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::
 
 /// A restore takes the record from its cut, which does not know the files that the job opened later.
 inline bool may_have_undo_logs(const wire::JobRecordT& record) { return record.has_files || record.is_restored; }
+/// `text` is that of a FileEventKind::kLogged event.
+void add_undo_log(wire::JobRecordT& record, std::string_view text);
+std::unique_ptr<wire::JobDirectoriesT> make_job_directories(const wire::JobRecordT& record);
 /// Call it when the job stops at yields, once `record.tasks` have their positions.
 void add_yielded_steps(wire::JobRecordT& record);
 /// Returns a version that precedes every change of the current step, which a later cut may make the tasks repeat.

@@ -38,6 +38,9 @@ void add_moves(const std::string& source_path, const std::string& target_path,
   const DirectoryEntry entry = open_directory_entry(source_path);
   changes[source_path].is_removal = true;
   changes[source_path].flags |= kHasMoved;
+  if (changes[source_path].source_path.empty()) {  // Otherwise a file arrives there in an exchange.
+    changes[source_path].identity = entry.get_identity();
+  }
   FileChange& arrival = changes[target_path];
   arrival.growth = entry.get_size();
   arrival.identity = entry.get_identity();

@@ -502,6 +502,9 @@ void FileCallHandler::log_changes(std::vector<FileChange> changes) {
     if (change.growth > 0 || (change.previous_size > 0 && (change.flags & kHasChangedContents) != 0)) {
       state_.written_files->add_path(change.path, false);
     }
+    if (is_declared_file(change.path)) {
+      std::ignore = undo_log_.record_append_file_change(change);  // Otherwise the bytes count as another program's.
+    }
   }
   std::erase_if(changes, [this](const FileChange& change) { return is_declared_file(change.path); });
   if (changes.empty()) {

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "linux/files/shared_mounts.h"
+
 namespace floe {
 namespace {
 
@@ -133,15 +135,38 @@ bool FileHistory::is_digest_uncertain() const {
          });
 }
 
+bool FileHistory::has_only_appends() const {
+  return !has_flag(kHasOverwritten | kHasMoved | kHasLinked | kHasUnobservedWrites) && !has_removal();
+}
+
+bool FileHistory::explains_appended_bytes(uint64_t original_size, uint64_t present_size) const {
+  std::vector<uint64_t> possible_sizes{original_size};
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const std::span<const HistoryEntry> entries = list_version_entries(next->version);
+    uint64_t size = find_origin(next->version).size;
+    next += std::ssize(entries);
+    if (std::ranges::count(possible_sizes, size) == 0) {
+      return false;
+    }
+    for (const HistoryEntry& entry : entries) {
+      size += entry.file.summary.growth;
+    }
+    possible_sizes = {original_size, size};
+    for (const HistoryEntry& entry : entries) {  // Its process may have been killed before its last write.
+      possible_sizes.push_back(size - (entry.file.summary.next_size - entry.file.summary.previous_size));
+    }
+  }
+  return std::ranges::count(possible_sizes, present_size) > 0;
+}
+
 // Whether the job's own writes in `version` can explain that the file has `size` after them.
 bool FileHistory::is_size_explained(FileVersion version, uint64_t size) const {
   const uint64_t original_size = find_origin(version).size;
   uint64_t growth = 0;
   bool is_removed = false;
   for (const HistoryEntry& entry : list_version_entries(version)) {
-    // A crash may have lost some of the count. A file that is rewritten in place has no other writer that appends.
-    const bool is_unbounded = !entry.is_complete && !entry.file.blocks.empty();
-    growth = is_unbounded ? INT64_MAX : std::min<uint64_t>(growth + entry.file.summary.growth, INT64_MAX);
+    // A crash may have lost some of the count.
+    growth = !entry.is_complete ? INT64_MAX : std::min<uint64_t>(growth + entry.file.summary.growth, INT64_MAX);
     is_removed |= entry.file.is_removed;
   }
   return size == original_size || size <= (is_removed ? 0 : original_size) + growth;
@@ -158,13 +183,15 @@ bool FileHistory::has_foreign_bytes(uint64_t present_size) const {
   return false;
 }
 
-// A FUSE server's inode numbers need not last, and a file that only unobserved writes have filled has no known one.
+// A FUSE server's inode numbers need not last, and a file that only unobserved writes have filled has no known one. A
+// crash may have lost the record of the last one.
 bool FileHistory::is_foreign_entry(const DirectoryEntry& entry) const {
   const auto has_identity = [identity = entry.get_identity()](const HistoryEntry& logged) {
     return std::ranges::count(logged.file.identities, identity) > 0;
   };
   struct statfs file_system {};
-  return std::ranges::none_of(entries_, has_identity) && !(entry.file && has_flag(kHasUnobservedWrites)) &&
+  return std::ranges::none_of(entries_, has_identity) && std::ranges::all_of(entries_, &HistoryEntry::is_complete) &&
+         !(entry.file && has_flag(kHasUnobservedWrites)) &&
          (::fstatfs(entry.file.get(), &file_system) != 0 || file_system.f_type != FUSE_SUPER_MAGIC);
 }
 
@@ -183,22 +210,34 @@ bool FileHistory::was_changed_later(const struct stat& status) const {
          (std::ranges::none_of(entries, explains_size) || std::ranges::none_of(entries, explains_time));
 }
 
-Result<std::map<std::string, FileHistory>> read_file_histories(const std::vector<std::filesystem::path>& directories,
-                                                               const FileRollback& rollback) {
+Result<FileHistories> read_file_histories(IndexedLogs& logs, const FileRollback& rollback) {
   std::map<std::string, std::vector<HistoryEntry>> entries_by_path;
-  for (const std::filesystem::path& directory : directories) {
-    const auto logs = list_undo_logs(directory);
-    FLOE_RETURN_IF_ERROR(logs);
+  for (const PinnedDirectory& directory : logs.directories) {
+    const auto paths = list_undo_logs(directory);
+    FLOE_RETURN_IF_ERROR(paths);
     for (const auto& [version, log_path] :
-         std::ranges::subrange(logs->lower_bound(rollback.target_version), logs->end())) {
-      Result<UndoLog> log = read_undo_log(log_path, rollback.omits_shared_files);
-      FLOE_RETURN_IF_ERROR(log);
+         std::ranges::subrange(paths->lower_bound(rollback.target_version), paths->end())) {
+      const std::string name = log_path.filename();
+      Result<UndoLog> log = read_undo_log(directory, name, rollback.omits_shared_files);
+      if (!log || log->is_damaged || (!log->has_start && logs.log_names.contains(name))) {
+        logs.missing_log_reason =
+            log ? fmt::format("the undo log {} is damaged", (directory.get_path() / name).native())
+                : log.error().message;
+        if (!rollback.accepts_missing_logs) {
+          return Error{ErrorCode::kDataLoss, logs.missing_log_reason};
+        }
+        if (!log) {
+          continue;
+        }
+      }
       for (auto& [path, file] : log->files) {
-        entries_by_path[path].push_back({version, log_path, log->is_complete, std::move(file)});
+        if (!file.is_machine_local || log->is_of_this_machine || is_on_file_server(path)) {
+          entries_by_path[path].push_back({version, log_path, log->is_complete, std::move(file)});
+        }
       }
     }
   }
-  std::map<std::string, FileHistory> histories;
+  FileHistories histories;
   for (auto& [path, entries] : entries_by_path) {
     histories.emplace(path, FileHistory(std::move(entries)));
   }

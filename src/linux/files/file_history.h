@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "linux/files/undo_log.h"
+#include "linux/files/undo_log_index.h"
 
 namespace floe {
 
@@ -31,7 +32,7 @@ class FileHistory {
   explicit FileHistory(std::vector<HistoryEntry> entries);
 
   /// By ascending version and time.
-  const std::vector<HistoryEntry>& get_entries() const { return entries_; }
+  std::span<const HistoryEntry> get_entries() const { return entries_; }
   /// The file at the start of the first version.
   FileOrigin get_origin() const { return find_origin(entries_.front().version); }
   /// Whether some entry has one of the ChangeFlags in `flag`.
@@ -49,6 +50,11 @@ class FileHistory {
   /// Whether the job's own changes may add up to something else: some were not observed, overlapped in time, or were
   /// lost in a crash.
   bool is_digest_uncertain() const;
+  /// Whether the job has at most created the file and written past its end.
+  bool has_only_appends() const;
+  /// Whether the job's appends alone have extended the file from `original_size` to `present_size`. Between versions it
+  /// may have been truncated to `original_size`.
+  bool explains_appended_bytes(uint64_t original_size, uint64_t present_size) const;
   /// Whether the file has at any time been larger than the job's own writes can explain.
   bool has_foreign_bytes(uint64_t present_size) const;
   /// Whether `entry` is none of those that the job has had at this path.
@@ -65,8 +71,12 @@ class FileHistory {
   std::vector<HistoryEntry> entries_;
 };
 
-/// Reads the logs from `rollback.target_version` on. The key is the path.
-Result<std::map<std::string, FileHistory>> read_file_histories(const std::vector<std::filesystem::path>& directories,
-                                                               const FileRollback& rollback);
+/// By path.
+using FileHistories = std::map<std::string, FileHistory>;
+
+/// Reads `logs` from `rollback.target_version` on. The result is valid as long as `logs`. Omits the local files of
+/// other machines, unless this one reaches them through a file server. Fails with kDataLoss if a log is damaged or
+/// cannot be trusted, unless `rollback.accepts_missing_logs`. Then it sets `logs.missing_log_reason`.
+Result<FileHistories> read_file_histories(IndexedLogs& logs, const FileRollback& rollback);
 
 }  // namespace floe

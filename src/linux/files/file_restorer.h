@@ -4,16 +4,31 @@
 #include <string>
 
 #include "linux/files/original_file.h"
+#include "linux/files/preserved_bytes.h"
 #include "linux/files/undo_log_writer.h"
 
 namespace floe {
 
-/// The rollback of one path. It logs its own changes, and does not touch a path that is already restored.
+/// What the FileRestorers of one rollback share.
+struct RollbackContext {
+  std::vector<std::filesystem::path> log_directories;
+  ReferencedFiles referenced_files;
+  UndoLogWriter log;
+  FileFence fence;
+  /// A change that `log` cannot save fails.
+  bool must_log_changes = false;
+  /// The results of `preserve_job_bytes`.
+  std::set<std::string> kept_directories;
+
+  Result<> keep_bytes(const std::string& path, Preservation preservation);
+};
+
+/// The rollback of one path. It logs its own changes, preserves the bytes that it replaces, follows no symbolic link,
+/// and does not touch a path that is already restored.
 class FileRestorer {
  public:
-  /// The arguments outlive this object. With `must_log_changes`, a change that `log` cannot save fails.
-  FileRestorer(const std::string& path, const FileHistory& history, ReferencedFiles& referenced_files,
-               UndoLogWriter& log, bool must_log_changes);
+  /// The arguments outlive this object.
+  FileRestorer(const std::string& path, const FileHistory& history, RollbackContext& context);
   FileRestorer(const FileRestorer&) = delete;
   FileRestorer& operator=(const FileRestorer&) = delete;
 
@@ -32,6 +47,13 @@ class FileRestorer {
   uint64_t get_present_identity() const { return present_identity_; }
   /// Whether the job has done more than append to the file of the cut.
   bool was_created_or_overwritten() const;
+
+  /// Whether `check_restorable` has found that bytes of another program may have been at this path.
+  bool has_unexplained_digest() const { return has_unexplained_digest_; }
+  /// Makes `restore_entry` keep the present file in PATH.floe-N, unless it only returns to another path.
+  void mark_in_doubt();
+  /// Whether the path has the contents of the cut, or at most a directory that could not be deleted.
+  bool is_restored() const { return is_restored_; }
 
   /// For a removed file whose path is not restored: whether its bytes outlast the logs. Unless it is one of
   /// `kept_identities`, it is copied to PATH.floe-N.
@@ -53,18 +75,18 @@ class FileRestorer {
   /// Fails with kConflict if the path has been written since `check_restorable`.
   Result<> check_unchanged() const;
   Result<> log_change(FileChange change);
+  /// Returns the bytes of `present` that `restore_contents` replaces.
+  std::vector<ByteRange> list_replaced_ranges(const DirectoryEntry& present) const;
   Result<> keep_replaced_bytes(const DirectoryEntry& present) const;
   Result<> remove_entry(const DirectoryEntry& present);
   Result<> create_entry();
   Result<> restore_referenced_file(ReferencedFile& file);
   Result<> restore_contents(const DirectoryEntry& present);
-  Result<> separate_from_links(const DirectoryEntry& present, bool is_read_only) const;
+  Result<> separate_from_links(const DirectoryEntry& present, const PinnedPath& path, bool is_read_only) const;
 
   const std::string& path_;
   const FileHistory& history_;
-  ReferencedFiles& referenced_files_;
-  UndoLogWriter& log_;
-  const bool must_log_changes_;
+  RollbackContext& context_;
   const OriginalFile original_;
   const FileOrigin& origin_;
   /// The blocks of the original file that the present one does not have.
@@ -74,12 +96,11 @@ class FileRestorer {
   struct stat checked_status_ {};
   /// The job's changes do not explain the contents, but its logs may be at fault.
   bool is_in_doubt_ = false;
+  bool has_unexplained_digest_ = false;
+  bool is_restored_ = false;
   bool must_restore_attributes_ = false;
   /// The present file leaves the path as a whole, which takes several steps.
   bool is_being_replaced_ = false;
 };
-
-/// Copies the regular file of `entry`, which is at `path`, durably to PATH.floe-N.
-Result<> copy_to_numbered_file(const std::string& path, const DirectoryEntry& entry);
 
 }  // namespace floe

@@ -4,12 +4,15 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <climits>
+#include <cstring>
 #include <fstream>
 #include <optional>
 #include <random>
 #include <sstream>
 
 #include "linux/files/call_changes.h"
+#include "linux/files/undo_record.h"
 #include "linux/temporary_directory.h"
 
 namespace floe {
@@ -95,13 +98,26 @@ class FileRollbackTest : public testing::Test {
   }
 
   fs::path get_last_log_path() const {
-    return list_undo_logs(list_undo_directories({}, location).front())->rbegin()->second;
+    const Result<PinnedDirectory> logs = PinnedDirectory::open_owned(get_log_directory(), CreationMode::kOpenExisting);
+    return get_log_directory() / list_undo_logs(*logs)->rbegin()->second.filename();
+  }
+
+  fs::path get_log_directory() const { return list_undo_directories({}, location).front(); }
+
+  /// Logs a change whose sync a crash interrupts, so that the log's first record has the earlier synced size.
+  void log_unsynced_change(const std::string& name, const FileChange& change) {
+    const std::string summary = read_file(get_last_log_path())->substr(0, sizeof(ChangeSummary));
+    log_change(name, change);
+    take_cut();
+    overwrite_file(get_last_log_path(), 0, summary);
   }
 
   Paths roll_back(FileVersion version) {
-    const Result<Paths> paths = roll_back_files({}, {location, version, take_cut(), false, true});
-    EXPECT_TRUE(paths) << paths.error().message;
-    return *paths;
+    const Result<FileRollbackResult> result = roll_back_files({}, {location, version, take_cut(), false, true});
+    EXPECT_TRUE(result) << result.error().message;
+    EXPECT_EQ(result->missing_log_reason, "");
+    inexact_paths = result->inexact_paths;
+    return result->named_paths;
   }
 
   const TemporaryDirectory temporary_directory;
@@ -109,6 +125,8 @@ class FileRollbackTest : public testing::Test {
   UndoLogLocation location{7, directory};
   UndoLogWriter::Limits limits;
   uint32_t epoch = 0;
+  /// Of the last `roll_back`.
+  Paths inexact_paths;
   std::array<std::optional<UndoLogWriter>, kTaskCount> logs;
 };
 
@@ -216,6 +234,7 @@ TEST_F(FileRollbackTest, FileThatAnotherProgramHasOverwrittenInPlaceIsNamed) {
   EXPECT_EQ(read_file("appended"), "ab23456789cx");
   EXPECT_EQ(read_file("before"), "abcd4x6789");
   EXPECT_EQ(read_file("swapped"), "ab23465789");
+  EXPECT_EQ(inexact_paths.size(), names.size());
 }
 
 TEST_F(FileRollbackTest, WriteOfAnotherProgramIsKeptAfterTheJobHasRenamedItsFile) {
@@ -223,8 +242,9 @@ TEST_F(FileRollbackTest, WriteOfAnotherProgramIsKeptAfterTheJobHasRenamedItsFile
   write_file("old", 0, "0123456789");
   overwrite_file("old", 5, "x");
   rename_file("old", "new");
-  EXPECT_EQ(roll_back(version), (Paths{get_path("new"), get_path("old")}));
-  EXPECT_EQ(read_file("new"), "01234x6789");
+  EXPECT_EQ(roll_back(version), Paths{get_path("new")});
+  EXPECT_EQ(read_file("new.floe-1"), "01234x6789");
+  EXPECT_FALSE(read_file("new") || read_file("old"));
 }
 
 TEST_F(FileRollbackTest, NewLinkToALargeInputIsRemovedWithoutReadingIt) {
@@ -235,8 +255,8 @@ TEST_F(FileRollbackTest, NewLinkToALargeInputIsRemovedWithoutReadingIt) {
   ASSERT_TRUE(change && change->added_digest == ContentDigest());
   log_change("link", *change);
   fs::create_hard_link(get_path("input"), get_path("link"));
-  const Result<Paths> paths = roll_back_files({}, {location, version, take_cut()});
-  EXPECT_TRUE(paths && paths->empty());
+  const Result<FileRollbackResult> result = roll_back_files({}, {location, version, take_cut()});
+  EXPECT_TRUE(result && result->named_paths.empty());
   EXPECT_FALSE(fs::exists(get_path("link")) || fs::exists(get_path("link.floe-1")));
 }
 
@@ -296,7 +316,7 @@ TEST_P(RotationRollbackTest, FilesThatAreTooLargeToCopyAreRenamedBack) {
   EXPECT_EQ((std::array{read_identity("restart"), read_identity("restart.old")}), identities);
   EXPECT_EQ(fs::hard_link_count(get_path("restart")), 1);
   EXPECT_EQ(read_file("log"), "first\n");
-  expire_undo_logs({}, location, UINT64_MAX);
+  expire_undo_logs({}, {location, UINT64_MAX});
   EXPECT_FALSE(fs::exists(list_undo_directories({}, location).front()));
 }
 
@@ -366,7 +386,7 @@ TEST_F(FileRollbackTest, DeletedFileWhosePathIsTakenReturnsUnderAnotherName) {
     std::ofstream(get_path(name)) << "another file\n";
   }
   EXPECT_EQ(roll_back(version), (Paths{get_path("command"), get_path("restart")}));
-  expire_undo_logs({}, location, UINT64_MAX);
+  expire_undo_logs({}, {location, UINT64_MAX});
   EXPECT_EQ(read_file("command"), "another file\n");
   EXPECT_EQ(read_file("command.floe-1"), "first\n");
   EXPECT_TRUE(read_file("restart.floe-1") == bytes && !read_file("result"));
@@ -376,7 +396,7 @@ TEST_F(FileRollbackTest, IncompleteLastRecordIsIgnored) {
   write_file("log", 0, "first\n");
   const FileVersion version = take_cut();
   write_file("log", 6, "second\n");
-  log_change("log", {.end_offset = 1, .is_digested = false});
+  log_unsynced_change("log", {.end_offset = 1, .is_digested = false});
   const fs::path log_path = get_last_log_path();
   fs::resize_file(log_path, read_file(log_path)->rfind("second\n"));
   EXPECT_EQ(roll_back(version), Paths());
@@ -389,7 +409,7 @@ TEST_F(FileRollbackTest, TornLastRecordOfFullLengthIsIgnored) {
   write_file("log", 0, bytes);
   const FileVersion version = take_cut();
   write_file("log", bytes.size(), "second\n");
-  log_change("log", {.end_offset = 1, .is_digested = false});
+  log_unsynced_change("log", {.end_offset = 1, .is_digested = false});
   const fs::path log_path = get_last_log_path();
   overwrite_file(log_path, read_file(log_path)->rfind("header\n"), std::string(7, '\0'));
   EXPECT_EQ(roll_back(version), Paths());
@@ -400,11 +420,103 @@ TEST_F(FileRollbackTest, ExpiryKeepsLaterLogsAndFinallyRemovesTheDirectory) {
   write_file("log", 0, "first\n");
   const FileVersion version = take_cut();
   write_file("log", 6, "second\n");
-  expire_undo_logs({}, location, version);
-  EXPECT_EQ(roll_back(0), Paths());
+  expire_undo_logs({}, {location, version});
+  EXPECT_NE(roll_back_files({}, {.location = location, .is_check_only = true})->missing_log_reason, "");
+  EXPECT_EQ(roll_back(version), Paths());
   EXPECT_EQ(read_file("log"), "first\n");
-  expire_undo_logs({}, location, UINT64_MAX);
-  EXPECT_FALSE(fs::exists(list_undo_directories({}, location).front()));
+  expire_undo_logs({}, {location, UINT64_MAX, true});
+  EXPECT_FALSE(fs::exists(get_log_directory()) ||
+               fs::exists(get_sibling_directory(get_log_directory(), kIndexDirectoryPrefix)));
+}
+
+TEST_F(FileRollbackTest, LogOfFormat1WithoutAnIndexIsApplied) {
+  write_file("log", 0, "first\n");
+  const FileVersion version = take_cut();
+  write_file("log", 0, "other\nsecond\n");
+  take_cut();
+  std::string bytes = *read_file(get_last_log_path());
+  UndoRecordHeader header;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  header.summary = {};
+  header.value = 1;
+  std::memcpy(bytes.data(), &header, sizeof(header));
+  header.checksum = compute_record_checksum(bytes.substr(0, sizeof(header) + header.path_size + header.data_size));
+  std::memcpy(bytes.data(), &header, sizeof(header));
+  overwrite_file(get_last_log_path(), 0, bytes);
+  fs::remove_all(get_sibling_directory(get_log_directory(), kIndexDirectoryPrefix));
+  EXPECT_EQ(roll_back(version), Paths());
+  EXPECT_EQ(read_file("log"), "first\n");
+}
+
+TEST_F(FileRollbackTest, LogsThatAnotherAccountCanWriteAreNotApplied) {
+  const FileVersion version = take_cut();
+  write_file("log", 0, "first\n");
+  fs::permissions(get_log_directory(), fs::perms::all);
+  EXPECT_NE(roll_back_files({}, {location, version, take_cut()})->missing_log_reason, "");
+  EXPECT_TRUE(roll_back_files({}, {.location = location, .target_version = version, .accepts_missing_logs = true}));
+  EXPECT_EQ(read_file("log"), "first\n");
+}
+
+TEST_F(FileRollbackTest, LinkThatHasReplacedADirectoryIsNotFollowed) {
+  fs::create_directory(get_path("output"));
+  fs::create_directory(get_path("private"));
+  write_file("output/settings", 0, "contents");
+  const FileVersion version = take_cut();
+  remove_file("output/settings");
+  fs::remove(get_path("output"));
+  fs::create_directory_symlink(get_path("private"), get_path("output"));
+  EXPECT_EQ(roll_back(version), Paths{get_path("output/settings")});
+  EXPECT_EQ(inexact_paths, Paths{get_path("output/settings")});
+  EXPECT_TRUE(fs::is_empty(get_path("private")));
+}
+
+TEST_F(FileRollbackTest, ExpiryDeletesNoFileThroughALinkAmongTheRetainedFiles) {
+  std::ofstream(get_path("private")) << "contents";
+  fs::create_directories(get_log_directory() / "retained");
+  fs::create_symlink(get_path("private"), get_log_directory() / "retained/1-0");
+  expire_undo_logs({}, {location, UINT64_MAX});
+  EXPECT_EQ(read_file("private"), "contents");
+}
+
+// The fence stands for any failure, and for a crash, after which the rollback cannot rename the file back.
+TEST_F(FileRollbackTest, LargeRenamedFileOutlastsTheLogsOfARollbackThatHasFailedAtAnyChange) {
+  limits.file_bytes = kUndoBlockSize;
+  for (const bool is_crash : {false, true}) {
+    for (int failure_index = 0, call_count = INT_MAX; call_count > failure_index; ++failure_index) {
+      for (const char* name : {"restart", "used"}) {
+        fs::remove(get_path(name));
+      }
+      const std::string bytes = rotate_restart_file('a');
+      write_file("cache", 0, "cache");
+      const uint64_t identity = read_identity("restart");
+      const FileVersion version = take_cut();
+      rename_file("restart", "used");
+      remove_file("cache");
+      call_count = 0;
+      std::ignore = roll_back_files({}, {location, version, take_cut()}, [&]() -> Result<> {
+        const int index = call_count++;
+        return (is_crash ? index >= failure_index : index == failure_index)
+                   ? Result<>(make_error(ErrorCode::kNoSpace, "failure"))
+                   : Ok{};
+      });
+      expire_undo_logs({}, {location, UINT64_MAX, true});
+      ASSERT_TRUE(is_crash ? std::any_of(fs::recursive_directory_iterator(directory), {},
+                                         [&](const auto& entry) { return read_identity(entry.path()) == identity; })
+                           : read_file("restart") == bytes || read_file("used") == bytes)
+          << failure_index;
+      take_cut();
+    }
+  }
+}
+
+TEST_F(FileRollbackTest, RollbackWritesNoBlockOnceItsFenceHasFailed) {
+  write_file("state", 0, std::string(4 * kUndoBlockSize, 'a'));
+  const FileVersion version = take_cut();
+  write_file("state", 0, std::string(4 * kUndoBlockSize, 'b'));
+  EXPECT_FALSE(roll_back_files({}, {location, version, take_cut()}, [&] {
+    return read_file("state")->front() == 'a' ? Result<>(make_error(ErrorCode::kUnavailable, "cancelled")) : Ok{};
+  }));
+  EXPECT_EQ(std::ranges::count(*read_file("state"), 'a'), kUndoBlockSize);
 }
 
 }  // namespace

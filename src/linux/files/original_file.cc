@@ -10,14 +10,13 @@
 namespace floe {
 
 Result<ReferencedFiles> find_referenced_files(const std::vector<std::filesystem::path>& directories,
-                                              const std::map<std::string, FileHistory>& histories) {
+                                              const FileHistories& histories) {
   std::set<uint64_t> identities;
+  std::set<uint64_t> shared_identities;
   ReferencedFiles files;
   const auto add_file = [&](const std::string& path, std::optional<RetainedFile> retained) {
-    const uint64_t identity = open_directory_entry(path).get_identity();
-    // A symbolic link may have replaced a directory above the path.
-    if (std::error_code error;
-        identities.contains(identity) && (retained || std::filesystem::canonical(path, error) == path)) {
+    if (const uint64_t identity = open_logged_entry(path).get_identity();
+        identities.contains(identity) || (retained && shared_identities.contains(identity))) {
       files.try_emplace(identity, ReferencedFile{path, std::move(retained)});
     }
   };
@@ -27,12 +26,13 @@ Result<ReferencedFiles> find_referenced_files(const std::vector<std::filesystem:
       if (entry.file.reference) {
         identities.insert(entry.file.reference->identity);
       }
+      shared_identities.insert(entry.file.shared_identities.begin(), entry.file.shared_identities.end());
     }
-    if (history.find_reference() != nullptr && history.is_original_file(open_directory_entry(path).get_identity())) {
+    if (history.find_reference() != nullptr && history.is_original_file(open_logged_entry(path).get_identity())) {
       add_file(path, std::nullopt);
     }
   }
-  if (identities.empty()) {
+  if (identities.empty() && shared_identities.empty()) {
     return files;
   }
   for (const std::filesystem::path& directory : directories) {
@@ -78,7 +78,7 @@ OriginalFile::OriginalFile(const FileHistory& history, ReferencedFiles& referenc
 
 // With a digest, the file may have grown or been touched since.
 void OriginalFile::check_referenced_file(ReferencedFile& file) {
-  const DirectoryEntry base = open_directory_entry(file.path);
+  const DirectoryEntry base = open_logged_entry(file.path);
   const bool is_unchanged =
       reference_->has_digest != 0
           ? base.get_size() >= reference_->size &&
@@ -157,13 +157,15 @@ std::optional<OriginalFile::Comparison> OriginalFile::compare_contents(const Fil
   return comparison;
 }
 
-bool OriginalFile::write_blocks(const std::vector<uint64_t>& offsets, const FileDescriptor& target) const {
+bool OriginalFile::write_blocks(const std::vector<uint64_t>& offsets, const FileDescriptor& target,
+                                const FileFence& fence) const {
   const DirectoryEntry base =
-      referenced_file_ != nullptr ? open_directory_entry(referenced_file_->path) : DirectoryEntry();
+      referenced_file_ != nullptr ? open_logged_entry(referenced_file_->path) : DirectoryEntry();
   return std::ranges::all_of(offsets, [&](uint64_t offset) {
     errno = EIO;
     const Result<std::string> bytes = read_block(base.file, offset);
-    return bytes && bytes->size() == get_block_size(offset) && write_file_range(target.get(), offset, *bytes);
+    return bytes && bytes->size() == get_block_size(offset) && fence() &&
+           write_file_range(target.get(), offset, *bytes);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "linux/files/file_fence.h"
 #include "linux/files/file_history.h"
 #include "linux/files/retained_files.h"
 
@@ -17,6 +18,8 @@ struct ReferencedFile {
   std::optional<RetainedFile> retained;
   /// It has exactly the original contents of the path that refers to it.
   bool is_intact = false;
+  /// If not empty, this rollback has taken it from that path.
+  std::string former_path;
 };
 /// By identity.
 using ReferencedFiles = std::map<uint64_t, ReferencedFile>;
@@ -24,7 +27,7 @@ using ReferencedFiles = std::map<uint64_t, ReferencedFile>;
 /// Finds the files that `histories` refer to, at those paths and in the log `directories`. Later cuts need some of
 /// them.
 Result<ReferencedFiles> find_referenced_files(const std::vector<std::filesystem::path>& directories,
-                                              const std::map<std::string, FileHistory>& histories);
+                                              const FileHistories& histories);
 
 /// The contents that a path had at the start of its history: the saved blocks, and in between those of a *base*. That
 /// is the referenced file if there is one, and otherwise the file that is now at the path.
@@ -56,7 +59,7 @@ class OriginalFile {
   std::optional<Comparison> compare_contents(const FileDescriptor& base, uint64_t size) const;
   /// Writes the blocks at `offsets` to `target`. Requires a referenced file for those that are not saved. Sets errno
   /// on failure.
-  bool write_blocks(const std::vector<uint64_t>& offsets, const FileDescriptor& target) const;
+  bool write_blocks(const std::vector<uint64_t>& offsets, const FileDescriptor& target, const FileFence& fence) const;
 
  private:
   struct Block {

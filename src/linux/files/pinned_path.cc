@@ -74,6 +74,14 @@ std::string PinnedDirectory::get_entry_path(const fs::path& name) const {
   return fmt::format("{}/{}", get_own_link(descriptor_), name.native());
 }
 
+Result<PinnedPath> PinnedPath::open_canonical(const fs::path& path, CreationMode mode) {
+  Result<PinnedDirectory> parent = PinnedDirectory::open_canonical(path.parent_path(), mode);
+  FLOE_RETURN_IF_ERROR(parent);
+  return PinnedPath(*std::move(parent), path.filename());
+}
+
+bool PinnedPath::sync_parent() const { return sync_directory(parent_.get_entry_path()); }
+
 Result<> check_private_file(int descriptor, const fs::path& path) {
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) {

@@ -41,6 +41,24 @@ class PinnedDirectory {
   FileDescriptor descriptor_;
 };
 
+/// A name in a PinnedDirectory.
+class PinnedPath {
+ public:
+  /// As PinnedDirectory::open_canonical for the parent of `path`, to which `mode` applies.
+  static Result<PinnedPath> open_canonical(const std::filesystem::path& path, CreationMode mode);
+
+  /// For system calls that do not follow a symbolic link in the last component.
+  const char* c_str() const { return entry_path_.c_str(); }
+  bool sync_parent() const;
+
+ private:
+  PinnedPath(PinnedDirectory parent, const std::filesystem::path& name)
+      : parent_(std::move(parent)), entry_path_(parent_.get_entry_path(name)) {}
+
+  PinnedDirectory parent_;
+  std::string entry_path_;
+};
+
 /// Fails with kConflict unless the file `descriptor` at `path` belongs to this account, and no other can write it.
 Result<> check_private_file(int descriptor, const std::filesystem::path& path);
 

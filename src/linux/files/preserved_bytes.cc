@@ -158,6 +158,26 @@ Result<std::string> preserve_job_bytes(const std::vector<fs::path>& log_director
   return first_error.value();
 }
 
+void remove_preserved_links(const std::vector<fs::path>& log_directories, const std::string& path) {
+  const DirectoryEntry file = open_logged_entry(path);
+  for (const fs::path& log_directory : file.status.st_nlink > 1 ? log_directories : std::vector<fs::path>()) {
+    const Result<PinnedDirectory> root = PinnedDirectory::open_owned(
+        get_sibling_directory(log_directory, kKeptDirectoryPrefix), CreationMode::kOpenExisting);
+    if (!root || !check_private_file(root->get_descriptor(), root->get_path())) {
+      continue;
+    }
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(root->get_entry_path(), error), end; !error && entry != end;
+         entry.increment(error)) {
+      struct stat status {};
+      if (::lstat(entry->path().c_str(), &status) == 0 && status.st_dev == file.status.st_dev &&
+          status.st_ino == file.status.st_ino) {
+        ::unlink(entry->path().c_str());
+      }
+    }
+  }
+}
+
 Result<std::string> write_preserved_file(const std::string& path, const struct stat& attributes,
                                          const std::function<bool(const FileDescriptor&)>& write_contents) {
   const Result<PinnedDirectory> directory = open_preservation_directory(path, {});

@@ -1,5 +1,5 @@
 // Invariant: before Floe, or a process that it has restarted, truncates, overwrites or deletes bytes that may exist
-// nowhere else, `preserve_bytes` has succeeded for them. Floe never deletes the files that it creates.
+// nowhere else, `preserve_bytes` has succeeded for them. Floe never deletes the copies.
 #pragma once
 
 #include <filesystem>
@@ -35,10 +35,13 @@ struct Preservation {
 /// must not destroy the bytes. It follows no symbolic link.
 Result<std::string> preserve_bytes(const std::string& path, const Preservation& preservation = {});
 
-/// The same, in `.floe-kept-JOB_ID` beside the first of the job's `log_directories` for which that succeeds. Returns
-/// the path of that directory.
+/// The same, in `.kept.floe-undo-JOB_ID` beside the first of the job's `log_directories` for which that succeeds.
+/// Returns the path of that directory.
 Result<std::string> preserve_job_bytes(const std::vector<std::filesystem::path>& log_directories,
                                        const std::string& path, Preservation preservation = {});
+
+/// Call it when the file at `path` has returned there: removes the hard links to it that `preserve_job_bytes` has made.
+void remove_preserved_links(const std::vector<std::filesystem::path>& log_directories, const std::string& path);
 
 /// Creates the durable file PATH.floe-N with what `write_contents` writes to its descriptor, and returns its path.
 /// `write_contents` sets errno on failure.

@@ -14,6 +14,7 @@
 
 namespace floe {
 
+/// Both paths are canonical, except for the last component.
 struct RetainedFile {
   /// In the log directory.
   std::filesystem::path entry_path;
@@ -21,13 +22,17 @@ struct RetainedFile {
   std::filesystem::path path;
 };
 
+/// With kRename the file has no other name, so it does not expire before `allow_retained_file_expiry`.
 enum class RetentionMode : uint8_t { kLink, kRename };
 
-/// Gives the regular file at `path` a durable name as a retained file.
+/// Gives the regular file at the canonical `path` a durable name as a retained file.
 Result<RetainedFile> retain_file(const std::filesystem::path& log_directory, FileVersion version,
                                  const std::filesystem::path& path, RetentionMode mode);
-/// Renames `file` to `path`.
+/// Renames `file` to the canonical `path`.
 Result<> release_retained_file(const RetainedFile& file, const std::filesystem::path& path);
+/// `file` is invalid afterwards.
+void allow_retained_file_expiry(const RetainedFile& file);
+/// Omits those that another account may have put there.
 Result<std::vector<RetainedFile>> list_retained_files(const std::filesystem::path& log_directory);
 /// Deletes those before `first_version`, and their directories once they are empty.
 void expire_retained_files(const std::filesystem::path& log_directory, FileVersion first_version);

@@ -42,6 +42,12 @@ std::vector<JobMount> list_output_mounts() {
   return mounts;
 }
 
+bool is_on_file_server(const std::string& path) {
+  const Result<std::vector<Mount>> mounts = read_mount_table();
+  const Mount* const mount = mounts ? find_mount(*mounts, path) : nullptr;
+  return mount != nullptr && mount->kind == FileSystemKind::kRemote;
+}
+
 std::vector<std::string> list_bare_mount_points(const std::vector<JobMount>& mounts) {
   const Result<std::vector<Mount>> table = read_mount_table();
   std::vector<std::string> paths;

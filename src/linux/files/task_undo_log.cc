@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "linux/files/file_rollback.h"
+#include "linux/files/undo_log_index.h"
+#include "wire/task_protocol.h"
 
 namespace floe {
 
@@ -17,35 +19,70 @@ std::vector<std::filesystem::path> TaskUndoLog::list_directories() const {
 
 void TaskUndoLog::update_version() {
   if (const FileVersion version = state_.version; !writer_ || writer_->get_version() != version) {
-    const std::vector<std::filesystem::path> directories = list_directories();
-    writer_.emplace(directories.front(), version, UndoLogWriter::Limits());
+    directories_ = list_directories();
+    directory_index_ = 0;
+    writer_.emplace(directories_.front(), version, UndoLogWriter::Limits());
     is_version_inexact_ = false;
-    if (has_restore_marker(directories)) {
+    if (has_restore_marker(directories_)) {
       state_.add_event(FileEventKind::kDamaged, command_.working_directory + "/");
     }
   }
-  if (!std::exchange(has_reported_log_, true)) {
-    state_.add_event(FileEventKind::kLogged);
+}
+
+void TaskUndoLog::report_directory(const std::filesystem::path& log_directory) {
+  if (reported_directories_.insert(log_directory).second) {
+    std::error_code error;
+    const std::filesystem::path parent = std::filesystem::canonical(log_directory.parent_path(), error);
+    state_.add_event(FileEventKind::kLogged, fmt::format("{} {}", writer_->get_version(), parent.native()));
   }
 }
 
 Result<> TaskUndoLog::record_changes(std::span<const FileChange> changes) {
   update_version();
-  const Result<bool> result = writer_->record_changes(changes);
-  if (result || is_version_inexact_ ||
-      std::ranges::all_of(changes, [](const FileChange& change) { return change.flags == 0; })) {
+  Result<bool> result = writer_->record_changes(changes);
+  while (!result && directory_index_ + 1 < directories_.size()) {
+    spdlog::warn("the undo log continues in {}: {}", directories_[++directory_index_].native(), result.error().message);
+    const FileVersion version = writer_->get_version();
+    writer_.emplace(directories_[directory_index_], version, UndoLogWriter::Limits());
+    result = writer_->record_changes(changes);
+  }
+  if (result) {
+    report_directory(writer_->get_directory());
+    return Ok{};
+  }
+  if (is_version_inexact_ || std::ranges::all_of(changes, [](const FileChange& change) { return change.flags == 0; })) {
     return Ok{};
   }
   spdlog::warn("a restore will not roll back {}: {}", changes.front().path, result.error().message);
   return mark_version_inexact();
 }
 
+Result<> TaskUndoLog::record_append_file_change(const FileChange& change) {
+  if (command_.program != kRankAgentProgram || change.growth == 0) {
+    return Ok{};
+  }
+  const FileChange append{.path = change.path,
+                          .growth = change.growth,
+                          .previous_size = change.previous_size,
+                          .flags = kHasChangedContents | kIsAppendOnly,
+                          .is_digested = false};
+  return record_changes({&append, 1});
+}
+
 Result<> TaskUndoLog::mark_version_inexact() {
   update_version();
-  if (!std::exchange(is_version_inexact_, true)) {
-    std::ignore = writer_->record_change(
-        {.path = command_.working_directory + "/", .flags = kHasChangedContents | kHasUnloggedFiles});
-    state_.add_event(FileEventKind::kUnlogged);
+  std::optional<Error> first_error;
+  for (size_t index = 0; !is_version_inexact_ && index < directories_.size(); ++index) {
+    if (const Result<> result = add_inexact_entry(directories_[index], writer_->get_version())) {
+      is_version_inexact_ = true;
+      report_directory(directories_[index]);
+      state_.add_event(FileEventKind::kUnlogged);
+    } else {
+      first_error = first_error.value_or(result.error());
+    }
+  }
+  if (first_error && !is_version_inexact_) {
+    return make_error(first_error->code, "no undo log can be written (see `undo_directory`): {}", first_error->message);
   }
   return Ok{};
 }

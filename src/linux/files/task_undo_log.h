@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 
 #include "env/task_launcher.h"
@@ -18,6 +19,8 @@ class TaskUndoLog {
   /// Call it before a system call makes `changes`. Fails if a rollback could neither undo them nor learn that it
   /// cannot. The call must then not run.
   Result<> record_changes(std::span<const FileChange> changes);
+  /// The same for a `change` to an `--append-file`. Only a rollback of an MPI job needs it.
+  Result<> record_append_file_change(const FileChange& change);
   /// Durably records that the task may change files without a log in the present version. A rollback across that
   /// version names the working directory and pauses the job. Only the first call in a version blocks. Fails as
   /// `record_changes`.
@@ -29,13 +32,18 @@ class TaskUndoLog {
 
  private:
   void update_version();
+  /// Call it once the index beside `log_directory` has an entry of the present version.
+  void report_directory(const std::filesystem::path& log_directory);
 
   const TaskCommand& command_;
   const std::filesystem::path configured_directory_;
   TaskFileState& state_;
+  /// For the present version. `writer_` moves to the next directory when it fails.
+  std::vector<std::filesystem::path> directories_;
+  size_t directory_index_ = 0;
   std::optional<UndoLogWriter> writer_;
   bool is_version_inexact_ = false;
-  bool has_reported_log_ = false;
+  std::set<std::filesystem::path> reported_directories_;
 };
 
 }  // namespace floe

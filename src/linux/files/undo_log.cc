@@ -37,6 +37,8 @@ void apply_record(const UndoRecordHeader& header, std::string_view data, uint64_
   } else if (header.kind == UndoRecordKind::kUnfinished) {
     auto& digests = file.unfinished_changes.emplace_back(data.size() / sizeof(ContentDigest));
     data.copy(reinterpret_cast<char*>(digests.data()), digests.size() * sizeof(ContentDigest));
+  } else if (header.kind == UndoRecordKind::kSharedFile) {
+    file.shared_identities.push_back(header.value);
   } else {
     file.is_removed = true;
   }
@@ -65,6 +67,7 @@ uint64_t DirectoryEntry::get_identity() const {
 }
 
 DirectoryEntry open_directory_entry(const std::string& path) {
+  revalidate_directory(fs::path(path).parent_path());
   DirectoryEntry entry;
   if (::lstat(path.c_str(), &entry.status) != 0) {
     return {};
@@ -80,6 +83,17 @@ DirectoryEntry open_directory_entry(const std::string& path) {
     }
   }
   return entry;
+}
+
+DirectoryEntry open_logged_entry(const std::string& path) {
+  const Result<PinnedPath> pinned_path = PinnedPath::open_canonical(path, CreationMode::kOpenExisting);
+  if (!pinned_path) {
+    errno = pinned_path.has_error(ErrorCode::kNotFound)   ? ENOENT
+            : pinned_path.has_error(ErrorCode::kConflict) ? ELOOP
+                                                          : EIO;
+    return {};
+  }
+  return open_directory_entry(pinned_path->c_str());
 }
 
 uint32_t compute_undo_checksum(std::string_view bytes) {
@@ -139,6 +153,7 @@ std::vector<fs::path> list_undo_directories(const fs::path& configured_directory
   if (!location.home_directory.empty() && ::access(location.working_directory.c_str(), W_OK) != 0) {
     parents.insert(parents.end() - 1, location.home_directory);
   }
+  parents.insert(parents.end(), location.used_directories.begin(), location.used_directories.end());
   for (fs::path& parent : parents) {
     parent /= fmt::format("{}{}", kLogDirectoryPrefix, location.job_id);
   }
@@ -150,30 +165,36 @@ fs::path get_sibling_directory(const fs::path& log_directory, std::string_view p
          fmt::format("{}{}", prefix, log_directory.filename().native().substr(kLogDirectoryPrefix.size()));
 }
 
-Result<std::multimap<FileVersion, fs::path>> list_undo_logs(const fs::path& directory) {
+Result<std::multimap<FileVersion, fs::path>> list_undo_logs(const PinnedDirectory& directory) {
   std::multimap<FileVersion, fs::path> logs;
   std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+  for (fs::directory_iterator entry(directory.get_entry_path(), error), end; !error && entry != end;
+       entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (FileVersion version = 0; absl::SimpleAtoi(name.substr(0, name.find('-')), &version)) {
       logs.emplace(version, entry->path());
     }
   }
   if (error && error != std::errc::no_such_file_or_directory) {
-    return make_error(ErrorCode::kSystem, "cannot list the undo logs in {}: {}", directory.native(), error.message());
+    return make_error(ErrorCode::kSystem, "cannot list the undo logs in {}: {}", directory.get_path().native(),
+                      error.message());
   }
   return logs;
 }
 
-Result<UndoLog> read_undo_log(const fs::path& path, bool omits_shared_files) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+Result<UndoLog> read_undo_log(const PinnedDirectory& directory, const std::string& name, bool omits_shared_files) {
+  const fs::path path = directory.get_path() / name;
+  const FileDescriptor file(
+      ::openat(directory.get_descriptor(), name.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   if (!file) {
     return make_system_error("cannot open the undo log {}", path.native());
   }
+  FLOE_RETURN_IF_ERROR(check_private_file(file.get(), path));
   UndoLog log;
-  bool is_own_machine = false;
+  uint64_t synced_size = 0;
   UndoRecordHeader header;
   for (uint64_t offset = 0;; offset += sizeof(header) + header.path_size + header.data_size) {
+    log.is_damaged = offset < synced_size;
     header = {};
     Result<std::string> record = read_file_range(file.get(), offset, sizeof(header));
     if (record) {
@@ -192,18 +213,20 @@ Result<UndoLog> read_undo_log(const fs::path& path, bool omits_shared_files) {
     const std::string file_path = record->substr(sizeof(header), header.path_size);
     const std::string_view data = std::string_view(*record).substr(sizeof(header) + header.path_size);
     if (header.kind == UndoRecordKind::kStart) {
-      if (header.value != kUndoFormatVersion) {
+      if (header.value == 0 || header.value > kUndoFormatVersion) {
         return make_error(ErrorCode::kInvalidArgument, "undo log {} has the unknown format {}", path.native(),
                           header.value);
       }
-      is_own_machine = file_path == read_kernel_value("hostname");
+      log.has_start = true;
+      synced_size = header.summary.growth;
+      log.is_of_this_machine = file_path == read_kernel_value("hostname");
       log.is_complete = data == read_kernel_value("random/boot_id");
-      if (omits_shared_files && !is_own_machine) {
+      if (omits_shared_files && !log.is_of_this_machine) {
         return log;
       }
     } else if (header.kind == UndoRecordKind::kEnd) {
       log.is_complete = true;
-    } else if (header.kind == UndoRecordKind::kOrigin ? (header.value != 0 ? is_own_machine : !omits_shared_files)
+    } else if (header.kind == UndoRecordKind::kOrigin ? header.value != 0 || !omits_shared_files
                                                       : log.files.contains(file_path)) {
       apply_record(header, data, offset + sizeof(header) + header.path_size, log.files[file_path]);
     }

@@ -20,12 +20,14 @@
 #include "base/result.h"
 #include "env/task_file_log.h"
 #include "linux/files/content_digest.h"
+#include "linux/files/pinned_path.h"
 
 namespace floe {
 
-/// The job's id follows each.
+/// The job's id follows each. One pattern, `*.floe-undo-*`, excludes all three from a copy or a repository.
 inline constexpr std::string_view kLogDirectoryPrefix = ".floe-undo-";
-inline constexpr std::string_view kKeptDirectoryPrefix = ".floe-kept-";
+inline constexpr std::string_view kIndexDirectoryPrefix = ".index.floe-undo-";
+inline constexpr std::string_view kKeptDirectoryPrefix = ".kept.floe-undo-";
 
 inline constexpr uint64_t kUndoBlockSize = 64 << 10;
 /// The bytes at the end of a file whose checksum identifies it.
@@ -61,21 +63,25 @@ struct DirectoryEntry {
   int64_t get_modification_time() const { return status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec; }
 };
 
-/// Returns an absent entry if the path cannot be examined. Then errno has the reason.
+/// Returns an absent entry if the path cannot be examined. Then errno has the reason. It uses no lookup or size
+/// that an NFS client has cached.
 DirectoryEntry open_directory_entry(const std::string& path);
+/// The same for a path of a log, which is canonical. errno is ELOOP if a directory above it has become a link or a
+/// file.
+DirectoryEntry open_logged_entry(const std::string& path);
 /// Directories, links and special files have no contents of their own, so equal ones have one identity.
 uint64_t compute_entry_identity(mode_t mode, std::string_view link_target = {});
 
-/// Returns the directories that may have logs of the job. New logs go to the first. `configured_directory` may be
-/// empty.
+/// Returns the directories that may have logs of the job. A new log goes to the first that has room.
+/// `configured_directory` may be empty.
 std::vector<std::filesystem::path> list_undo_directories(const std::filesystem::path& configured_directory,
                                                          const UndoLogLocation& location);
 /// Returns the job's directory whose name has `prefix`, beside its `log_directory`.
 std::filesystem::path get_sibling_directory(const std::filesystem::path& log_directory, std::string_view prefix);
 /// Returns a new name VERSION-RANDOM.
 std::string make_undo_file_name(FileVersion version);
-/// Returns the paths of the logs in `directory`, by their versions.
-Result<std::multimap<FileVersion, std::filesystem::path>> list_undo_logs(const std::filesystem::path& directory);
+/// Returns the paths of the logs in `directory`, by their versions. They are valid as long as `directory`.
+Result<std::multimap<FileVersion, std::filesystem::path>> list_undo_logs(const PinnedDirectory& directory);
 
 /// The stored part of a FileOrigin.
 struct FileAttributes {
@@ -136,7 +142,9 @@ enum ChangeFlag : uint64_t {
   /// The file had other names, which a change through this one has affected too.
   kHasChangedOtherNames = 1024,
   /// A process has mapped the file for writing.
-  kWasMapped = 2048
+  kWasMapped = 2048,
+  /// The file has the rollback of `--append-file`. The log has only its sizes.
+  kIsAppendOnly = 4096
 };
 
 /// The stored sum of the changes that a process has begun to make to a file.
@@ -166,6 +174,8 @@ struct LoggedFile {
   uint64_t unsaved_offset = UINT64_MAX;
   /// Those of the files that the process has changed at this path or moved to it, in that order.
   std::vector<uint64_t> identities;
+  /// Of retained files: the process has deleted each at this path after another writer had changed its size.
+  std::vector<uint64_t> shared_identities;
   /// By offset.
   std::map<uint64_t, SavedBlock> blocks;
   /// It stands for the original bytes that `blocks` lack.
@@ -178,11 +188,16 @@ struct LoggedFile {
 struct UndoLog {
   /// Whether each `summary` is known to be complete: the log was closed, or was written since this machine's boot.
   bool is_complete = false;
-  /// Omits the local files of other machines.
+  /// It has a valid first record.
+  bool has_start = false;
+  /// It ends, or has an invalid record, within the bytes that had been synced.
+  bool is_damaged = false;
+  bool is_of_this_machine = false;
   std::map<std::string, LoggedFile> files;
 };
 
-/// Ignores an incomplete record at the end. With `omits_shared_files`, it returns only this machine's local files.
-Result<UndoLog> read_undo_log(const std::filesystem::path& path, bool omits_shared_files);
+/// Reads up to the first invalid record. With `omits_shared_files`, it returns only this machine's local files. Fails
+/// with kConflict if another account can write the log.
+Result<UndoLog> read_undo_log(const PinnedDirectory& directory, const std::string& name, bool omits_shared_files);
 
 }  // namespace floe

@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <ranges>
 
+#include "base/duration.h"
 #include "base/system_error.h"
-#include "linux/disk/mount_table.h"
 #include "linux/files/retained_files.h"
+#include "linux/files/shared_mounts.h"
+#include "linux/files/undo_log_index.h"
 #include "linux/files/undo_record.h"
 
 namespace floe {
@@ -17,8 +20,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A step may create thousands of files. A crash leaves at most those of this period in place.
-constexpr Duration kCreationSyncPeriod = 1s;
+/// A log measures the job's other logs each time that it has grown by this many bytes.
+constexpr uint64_t kLogMeasurementInterval = 32 << 20;
+/// Bounds the files that a log retains for one path, which the job's tasks may replace in turns.
+constexpr uint32_t kMaxSharedFileCount = 16;
+/// Each decides whether a rollback changes or names a path, so it is durable before the first change that sets it.
+constexpr uint64_t kDurableFlags =
+    kHasChangedContents | kHasChangedAttributes | kHasUnloggedFiles | kHasChangedOtherNames;
 /// Saved blocks and retained files take at most this share of the free space.
 constexpr uint64_t kFreeSpaceDivisor = 2;
 /// The kernel checks for a fatal signal before each page of a write.
@@ -46,18 +54,19 @@ std::string format_record(UndoRecordKind kind, const std::string& path, uint64_t
   return record;
 }
 
-bool is_on_file_server(const std::string& path) {
-  const Result<std::vector<Mount>> mounts = read_mount_table();
-  const Mount* const mount = mounts ? find_mount(*mounts, path) : nullptr;
-  return mount != nullptr && mount->kind == FileSystemKind::kRemote;
-}
-
 /// Whether `byte_count` exceeds the share of the free space on the file system of `file`, once `freed_size` is free
 /// too.
 bool exceeds_free_space(const FileDescriptor& file, uint64_t byte_count, uint64_t freed_size) {
   struct statvfs space {};
   return ::fstatvfs(file.get(), &space) == 0 && space.f_blocks != 0 &&
          byte_count > (space.f_bavail * space.f_frsize + freed_size) / kFreeSpaceDivisor;
+}
+
+/// Counts the blocks with a byte from `offset` to `end_offset` that are not among `saved_offsets`.
+uint64_t count_unsaved_blocks(const std::set<uint64_t>& saved_offsets, uint64_t offset, uint64_t end_offset) {
+  const uint64_t first_offset = offset - offset % kUndoBlockSize;
+  return (end_offset - first_offset + kUndoBlockSize - 1) / kUndoBlockSize -
+         std::distance(saved_offsets.lower_bound(first_offset), saved_offsets.lower_bound(end_offset));
 }
 
 bool takes_file_from_path(const FileChange& change) { return change.is_removal || !change.source_path.empty(); }
@@ -96,12 +105,23 @@ std::optional<std::vector<ContentDigest>> digest_changed_range(const FileChange&
 
 }  // namespace
 
+UndoLogWriter::UndoLogWriter(fs::path directory, FileVersion version, Limits limits, FileFence fence)
+    : directory_(std::move(directory)),
+      version_(version),
+      limits_(limits),
+      fence_(std::move(fence)),
+      next_measurement_size_(kLogMeasurementInterval) {}
+
 UndoLogWriter::~UndoLogWriter() {
   // The summaries must be durable before the record that vouches for them.
-  if (log_ && ::fdatasync(log_.get()) == 0) {
+  if (log_ && sync_log()) {
     write_file_range(log_.get(), log_size_,
                      format_record(UndoRecordKind::kEnd, "", 0, "") + format_unfinished_records());
   }
+}
+
+bool UndoLogWriter::sync_log() {
+  return ::fdatasync(log_.get()) == 0 && write_file_range(log_.get(), 0, get_bytes(ChangeSummary{.growth = log_size_}));
 }
 
 void UndoLogWriter::start_writeback() {
@@ -111,26 +131,38 @@ void UndoLogWriter::start_writeback() {
 }
 
 Result<> UndoLogWriter::create_log() {
-  const fs::path path = directory_ / make_undo_file_name(version_);
+  const std::string name = make_undo_file_name(version_);
   // An expiry may remove the empty directory between the two calls.
-  for (int attempt = 0; !log_ && attempt < 2; ++attempt) {
-    if (::mkdir(directory_.c_str(), 0700) != 0 && errno != EEXIST) {
-      break;
+  for (int attempt = 0;; ++attempt) {
+    const Result<PinnedDirectory> directory = PinnedDirectory::open_owned(directory_, CreationMode::kCreateMissing);
+    if (directory) {
+      log_.reset(::openat(directory->get_descriptor(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     }
-    log_.reset(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!log_ && attempt == 0) {
+      continue;
+    }
+    FLOE_RETURN_IF_ERROR(directory);
+    struct stat status {};
+    const bool is_durable = log_ && ::fstat(log_.get(), &status) == 0 &&
+                            append_record(UndoRecordKind::kStart, read_kernel_value("hostname"), kUndoFormatVersion,
+                                          read_kernel_value("random/boot_id")) &&
+                            sync_log() && sync_directory(directory->get_entry_path());
+    log_device_ = status.st_dev;
+    Result<> result = is_durable ? add_index_entry(directory_, name)
+                                 : make_system_error("cannot create an undo log in {}", directory_.native());
+    if (!result) {
+      log_.reset();
+      log_size_ = 0;
+      ::unlinkat(directory->get_descriptor(), name.c_str(), 0);
+    }
+    return result;
   }
-  struct stat status {};
-  if (!log_ || ::fstat(log_.get(), &status) != 0 || !sync_directory(directory_) ||
-      !sync_directory(directory_.parent_path())) {
-    return make_system_error("cannot create the undo log {}", path.native());
-  }
-  log_device_ = status.st_dev;
-  return Ok{};
 }
 
 Result<> UndoLogWriter::append_record(UndoRecordKind kind, const std::string& path, uint64_t value,
                                       std::string_view data) {
   const std::string record = format_record(kind, path, value, data);
+  FLOE_RETURN_IF_ERROR(fence_());
   // After a failure, the next record overwrites this one.
   if (!write_file_range(log_.get(), log_size_, record)) {
     return make_system_error("cannot write an undo log in {}", directory_.native());
@@ -143,12 +175,8 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
   if (!log_) {
     FLOE_RETURN_IF_ERROR(create_log());
   }
-  if (log_size_ == 0) {
-    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kStart, read_kernel_value("hostname"), kUndoFormatVersion,
-                                       read_kernel_value("random/boot_id")));
-  }
   const std::string& path = change.path;
-  const DirectoryEntry entry = open_directory_entry(path);
+  const DirectoryEntry entry = open_logged_entry(path);
   const struct stat& status = entry.status;
   FileAttributes origin{.size = entry.get_size(),
                         .mode = status.st_mode,
@@ -161,6 +189,7 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
   const bool is_machine_local = find_device(path) != log_device_ && !is_on_file_server(path);
   FileState state{.original_size = origin.size,
                   .has_existed = origin.mode != 0,
+                  .summary = {.next_size = change.previous_size},
                   .record_offset = log_size_,
                   .identity = entry.get_identity(),
                   .thread_id = change.thread_id};
@@ -170,23 +199,55 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
   return state;
 }
 
-Result<> UndoLogWriter::save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets) {
-  const uint64_t byte_count = std::min(offsets.size() * kUndoBlockSize, file.original_size);
-  if ((file.saved_offsets.size() + offsets.size()) * kUndoBlockSize > limits_.file_bytes ||
-      log_size_ + byte_count > limits_.log_bytes || exceeds_free_space(log_, byte_count, 0)) {
+bool UndoLogWriter::has_room_for(uint64_t byte_count) {
+  if (log_size_ + byte_count > next_measurement_size_) {
+    next_measurement_size_ = log_size_ + kLogMeasurementInterval;
+    const Result<PinnedDirectory> directory = PinnedDirectory::open_owned(directory_, CreationMode::kOpenExisting);
+    if (const auto logs = directory ? list_undo_logs(*directory) : directory.error()) {
+      uint64_t size = 0;
+      for (const fs::path& path : std::views::values(*logs)) {
+        struct stat status {};
+        size += ::lstat(path.c_str(), &status) == 0 ? status.st_size : 0;
+      }
+      other_logs_size_ = size - std::min(size, log_size_);
+    }
+  }
+  const uint64_t used_size = other_logs_size_ + log_size_;
+  return log_size_ + byte_count <= limits_.log_bytes && !exceeds_free_space(log_, used_size + byte_count, used_size);
+}
+
+Result<> UndoLogWriter::save_blocks(const std::string& path, FileState& file, uint64_t offset, uint64_t end_offset) {
+  const uint64_t block_count = count_unsaved_blocks(file.saved_offsets, offset, end_offset);
+  const uint64_t byte_count = std::min(block_count * kUndoBlockSize, file.original_size);
+  if ((file.saved_offsets.size() + block_count) * kUndoBlockSize > limits_.file_bytes || !has_room_for(byte_count)) {
     return make_error(ErrorCode::kNoSpace, "the undo log has no room for {} bytes of {}", byte_count, path);
   }
-  const FileDescriptor source(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!source && errno == ENOENT) {
+  const DirectoryEntry source = open_logged_entry(path);
+  if (!source.file && errno == ENOENT) {
     return Ok{};  // Another process has saved and removed it.
   }
-  for (const uint64_t offset : offsets) {
-    const Result<std::string> bytes = read_file_range(source.get(), offset, kUndoBlockSize);
-    FLOE_RETURN_IF_ERROR(bytes);
-    FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kBlock, path, offset, *bytes));
-    file.saved_offsets.insert(offset);
+  for (offset -= offset % kUndoBlockSize; offset < end_offset; offset += kUndoBlockSize) {
+    if (!file.saved_offsets.contains(offset)) {
+      const Result<std::string> bytes = read_file_range(source.file.get(), offset, kUndoBlockSize);
+      FLOE_RETURN_IF_ERROR(bytes);
+      FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kBlock, path, offset, *bytes));
+      file.saved_offsets.insert(offset);
+    }
   }
   return Ok{};
+}
+
+Result<> UndoLogWriter::retain_shared_file(FileState& file, const FileChange& change) {
+  file.has_other_writer |= change.previous_size != file.summary.next_size;
+  if (!change.is_digested || !takes_file_from_path(change) || !std::exchange(file.has_other_writer, false) ||
+      change.previous_size == 0 || (change.flags & kHasMoved) != 0 ||
+      (file.summary.flags & kHasUnobservedWrites) != 0 || ++file.shared_file_count > kMaxSharedFileCount) {
+    return Ok{};
+  }
+  const DirectoryEntry entry = open_logged_entry(change.path);
+  return entry.file && retain_if_deleted(change, entry)
+             ? append_record(UndoRecordKind::kSharedFile, change.path, entry.get_identity())
+             : Ok{};
 }
 
 // A renamed file gets no second link, which programs such as gzip would refuse.
@@ -203,7 +264,7 @@ Result<> UndoLogWriter::retain_if_deleted(const FileChange& change, const Direct
 }
 
 Result<> UndoLogWriter::record_reference(FileState& file, const FileChange& change) {
-  const DirectoryEntry entry = open_directory_entry(change.path);
+  const DirectoryEntry entry = open_logged_entry(change.path);
   if (!entry.file) {
     return make_system_error("cannot open {}", change.path);
   }
@@ -226,29 +287,24 @@ Result<> UndoLogWriter::record_reference(FileState& file, const FileChange& chan
 
 Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange& change) {
   const uint64_t end_offset = std::min(change.end_offset, file.original_size);
-  std::vector<uint64_t> offsets;
-  if (change.offset < std::min(end_offset, file.unsaved_offset)) {
-    for (uint64_t offset = change.offset - change.offset % kUndoBlockSize;
-         offset < end_offset && offsets.size() <= limits_.file_bytes / kUndoBlockSize; offset += kUndoBlockSize) {
-      if (!file.saved_offsets.contains(offset)) {
-        offsets.push_back(offset);
-      }
-    }
-  }
-  must_sync_ |= !offsets.empty();
+  const uint64_t block_count = change.offset < std::min(end_offset, file.unsaved_offset)
+                                   ? count_unsaved_blocks(file.saved_offsets, change.offset, end_offset)
+                                   : 0;
+  must_sync_ |= block_count > 0;
+  FLOE_RETURN_IF_ERROR(retain_shared_file(file, change));
   const auto add_reference = [&] {
     return takes_file_from_path(change) && file.unsaved_offset == UINT64_MAX && record_reference(file, change);
   };
   // A copy stays valid whatever happens to the file later.
-  const bool is_large = offsets.size() * kUndoBlockSize > kMaxCopiedFileSize;
-  if (offsets.empty()) {
+  const bool is_large = block_count * kUndoBlockSize > kMaxCopiedFileSize;
+  if (block_count == 0) {
     if (takes_file_from_path(change) && !referenced_identities_.empty()) {
       if (const DirectoryEntry entry = open_directory_entry(change.path);
           referenced_identities_.contains(entry.get_identity())) {
         std::ignore = retain_if_deleted(change, entry);  // Otherwise a rollback names its original path.
       }
     }
-  } else if (!(is_large && add_reference()) && !save_blocks(change.path, file, offsets) &&
+  } else if (!(is_large && add_reference()) && !save_blocks(change.path, file, change.offset, end_offset) &&
              !(!is_large && add_reference())) {
     FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kUnsaved, change.path, change.offset));
     file.unsaved_offset = change.offset;
@@ -308,9 +364,7 @@ bool UndoLogWriter::is_worth_digesting(const FileState& file, uint64_t size) {
 
 std::string UndoLogWriter::update_summary(FileState& file, const FileChange& change) {
   ChangeSummary& summary = file.summary;
-  if ((change.flags & ~summary.flags & kHasChangedContents) != 0) {
-    must_sync_ |= file.has_existed || std::chrono::steady_clock::now() > sync_time_ + kCreationSyncPeriod;
-  }
+  must_sync_ |= (change.flags & ~summary.flags & kDurableFlags) != 0;
   summary.flags &= ~uint64_t{kIsBeingRestored};
   summary.flags |= change.flags | (change.thread_id != file.thread_id ? uint64_t{kHasSeveralThreads} : 0);
   summary.flags |= change.offset < std::min(change.end_offset, change.previous_size) ? uint64_t{kHasOverwritten} : 0;
@@ -369,6 +423,7 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
     unfinished_calls_.pop_front();
   }
   unfinished_calls_.emplace_back(thread_id, std::move(unfinished_records));
+  FLOE_RETURN_IF_ERROR(fence_());
   bool is_written = write_file_range(log_.get(), log_size_, format_unfinished_records());
   bool is_saved = true;
   for (const FileChange& change : changes) {
@@ -376,13 +431,11 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
     is_written &= write_file_range(log_.get(), file.record_offset, get_bytes(file.summary));
     is_saved &= file.unsaved_offset == UINT64_MAX;
   }
-  if (!is_written || (must_sync_ && ::fdatasync(log_.get()) != 0)) {
+  if (!is_written || (must_sync_ && !sync_log())) {
     return make_system_error("cannot write an undo log in {}", directory_.native());
   }
   has_new_summary_ = true;
-  if (std::exchange(must_sync_, false)) {
-    sync_time_ = std::chrono::steady_clock::now();
-  }
+  must_sync_ = false;
   return is_saved;
 }
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <span>
 
-#include "base/duration.h"
+#include "linux/files/file_fence.h"
 #include "linux/files/undo_log.h"
 
 namespace floe {
@@ -27,7 +27,7 @@ struct FileChange {
   uint64_t growth = 0;
   uint64_t previous_size = 0;
   bool is_removal = false;
-  /// Of the file that is at the path after the change, or 0.
+  /// Of the file that is at the path after the change, or else of the one that leaves it, or 0.
   uint64_t identity = 0;
   uint64_t flags = kHasChangedContents;
   /// Reads the bytes that a write puts into the range. Without it, the range gets bytes with `added_digest`.
@@ -46,15 +46,17 @@ struct FileChange {
 class UndoLogWriter {
  public:
   struct Limits {
-    /// Bytes that are overwritten beyond these two limits are not saved, so a rollback leaves their file as it is.
-    uint64_t file_bytes = kMaxCopiedFileSize;
-    uint64_t log_bytes = uint64_t{1} << 30;
+    /// Bytes that are overwritten beyond these two limits, or beyond half of the free space, are not saved, so a
+    /// rollback leaves their file as it is.
+    uint64_t file_bytes = UINT64_MAX;
+    uint64_t log_bytes = UINT64_MAX;
     /// No more bytes of referenced files are read for their digests, since they may be a job's large inputs.
     uint64_t digested_bytes = uint64_t{8} << 30;
   };
 
-  UndoLogWriter(std::filesystem::path directory, FileVersion version, Limits limits)
-      : directory_(std::move(directory)), version_(version), limits_(limits) {}
+  /// It logs nothing that it has read after `fence` has begun to fail.
+  UndoLogWriter(std::filesystem::path directory, FileVersion version, Limits limits,
+                FileFence fence = permit_any_change);
   UndoLogWriter(const UndoLogWriter&) = delete;
   UndoLogWriter& operator=(const UndoLogWriter&) = delete;
   /// Marks the log as closed.
@@ -81,6 +83,9 @@ class UndoLogWriter {
     /// Of the first change.
     pid_t thread_id = 0;
     bool is_removed = false;
+    /// The present file has had a size that the changes of this log do not explain.
+    bool has_other_writer = false;
+    uint32_t shared_file_count = 0;
     uint64_t unsaved_offset = UINT64_MAX;
     std::set<uint64_t> saved_offsets;
   };
@@ -88,8 +93,13 @@ class UndoLogWriter {
   Result<> create_log();
   Result<FileState> record_origin(const FileChange& change);
   Result<> record_destroyed_bytes(FileState& file, const FileChange& change);
-  /// Saves the blocks at `offsets`, which are ascending.
-  Result<> save_blocks(const std::string& path, FileState& file, const std::vector<uint64_t>& offsets);
+  /// Saves the blocks from `offset` to `end_offset` that the log lacks.
+  Result<> save_blocks(const std::string& path, FileState& file, uint64_t offset, uint64_t end_offset);
+  /// Whether the job's logs may grow by `byte_count`.
+  bool has_room_for(uint64_t byte_count);
+  /// Retains a file that `change` deletes, if it may have another program's bytes.
+  Result<> retain_shared_file(FileState& file, const FileChange& change);
+  bool sync_log();
   /// Each requires that `change` takes the file from its path.
   Result<> record_reference(FileState& file, const FileChange& change);
   Result<> retain_if_deleted(const FileChange& change, const DirectoryEntry& entry) const;
@@ -109,12 +119,15 @@ class UndoLogWriter {
   const std::filesystem::path directory_;
   const FileVersion version_;
   const Limits limits_;
+  const FileFence fence_;
   FileDescriptor log_;
   uint64_t log_size_ = 0;
   uint64_t log_device_ = 0;
   bool must_sync_ = false;
   bool has_new_summary_ = false;
-  TimePoint sync_time_;
+  /// The size of the other logs in the directory, and that of this one at which it is measured again.
+  uint64_t other_logs_size_ = 0;
+  uint64_t next_measurement_size_;
   std::map<std::string, FileState> files_;
   std::set<uint64_t> referenced_identities_;
   uint64_t digested_byte_count_ = 0;

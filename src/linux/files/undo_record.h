@@ -10,7 +10,8 @@
 
 namespace floe {
 
-inline constexpr uint64_t kUndoFormatVersion = 1;
+/// Format 1 has no kSharedFile, no kIsAppendOnly, no synced size and no index.
+inline constexpr uint64_t kUndoFormatVersion = 2;
 /// Enough for the kUnfinished record of the largest write.
 inline constexpr uint32_t kMaxUndoDataSize = 16 << 20;
 
@@ -25,12 +26,14 @@ enum class UndoRecordKind : uint32_t {
   kIdentity,  ///< The identity and the path.
   /// The path and an element of LoggedFile::unfinished_changes. These follow the other records, which overwrite them.
   kUnfinished,
-  kReference  ///< The path and a FileReference.
+  kReference,  ///< The path and a FileReference.
+  kSharedFile  ///< An element of LoggedFile::shared_identities, and the path.
 };
 
 /// The path and the data follow it.
 struct UndoRecordHeader {
-  /// Of a kOrigin. It is updated in place, so `checksum` omits it.
+  /// Of a kOrigin. It is updated in place, so `checksum` omits it. In a kStart, `growth` is a size up to which
+  /// the log has been synced, which tells damage from a record that a crash has torn.
   ChangeSummary summary;
   uint32_t checksum = 0;
   UndoRecordKind kind{};

@@ -14,6 +14,8 @@
 #include "base/hash.h"
 #include "base/system_error.h"
 #include "linux/disk/mount_table.h"
+#include "linux/files/preserved_bytes.h"
+#include "linux/files/undo_log.h"
 #include "linux/process/saved_tails.h"
 
 namespace floe {
@@ -67,7 +69,8 @@ class AppendFile {
     return read_status();
   }
 
-  Result<> apply_truncation(const AppendFileTruncation& truncation) {
+  Result<> apply_truncation(const AppendFileTruncation& truncation, const std::filesystem::path& undo_directory,
+                            const FileFence& fence) {
     // The first check takes no lock, which the tasks of a job that has already truncated the file may hold.
     Result<AppendFileStatus> status = AppendFileStatus();
     std::optional<Plan> plan;
@@ -81,23 +84,32 @@ class AppendFile {
     }
     // A rebuild does not wait for the job's start, so it must destroy nothing.
     uint64_t kept_size = plan->kept_size;
-    if ((truncation.must_save_tail || !plan->tails.empty()) && status->size > kept_size) {
-      const Result<> saved = save_tail(resolved_path_, file_.get(), kept_size - std::min(kept_size, kFingerprintSize),
-                                       status->size, status->version);
+    if (status->size > kept_size) {
+      Result<> saved = Ok{};
+      if (const Result<std::string> directory = preserve_job_bytes(
+              list_undo_directories(undo_directory, truncation.location), resolved_path_, {.ranges = {{kept_size}}});
+          !directory) {
+        saved = directory.error();
+      } else if (truncation.must_save_tail || !plan->tails.empty()) {
+        saved = save_tail(resolved_path_, file_.get(), kept_size - std::min(kept_size, kFingerprintSize), status->size,
+                          status->version);
+      }
       // The copy may have outlasted another node's wait for the lock.
       const Result<AppendFileStatus> current = measure_append_file(path_);
       FLOE_RETURN_IF_ERROR(current);
       if (current->version != status->version) {
-        return apply_truncation(truncation);  // That node may have begun a rebuild.
+        return apply_truncation(truncation, undo_directory, fence);  // That node may have begun a rebuild.
       }
       FLOE_RETURN_IF_ERROR(saved);
     }
+    FLOE_RETURN_IF_ERROR(fence());
     if (status->size > kept_size && ::ftruncate(file_.get(), static_cast<off_t>(kept_size)) != 0) {
       return make_system_error("cannot truncate {} to {} bytes", path_, kept_size);
     }
     // From here on the file is a prefix of the cut's. A job's launch completes a rebuild that has failed or is still
     // running, with the same bytes at the same offsets, so no tail overwrites a new record.
     for (const SavedTail& tail : plan->tails) {
+      FLOE_RETURN_IF_ERROR(fence());
       FLOE_RETURN_IF_ERROR(write_tail(tail, kept_size, file_.get()));
       kept_size = std::max(kept_size, tail.end_offset);
     }
@@ -178,7 +190,7 @@ class AppendFile {
                                        ? Tails()
                                        : find_tails(status, candidates, base_size, {base_fingerprint});
       if (tails) {
-        tails->push_back({tail.path, tail.offset, size});
+        tails->push_back({tail.path, tail.offset, size, tail.directory});
         return tails;
       }
     }
@@ -237,11 +249,13 @@ class AppendFile {
 Result<AppendFileStatus> measure_append_file(const std::string& path) { return AppendFile(path).open_file(O_RDONLY); }
 
 Result<std::vector<AppendFileStatus>> measure_append_files(const std::vector<std::string>& paths,
-                                                           const std::vector<AppendFileTruncation>& truncations) {
+                                                           const std::vector<AppendFileTruncation>& truncations,
+                                                           const std::filesystem::path& undo_directory,
+                                                           const FileFence& fence) {
   std::vector<AppendFileStatus> statuses;
   for (size_t index = 0; index < paths.size(); ++index) {
     if (index < truncations.size()) {
-      FLOE_RETURN_IF_ERROR(AppendFile(paths[index]).apply_truncation(truncations[index]));
+      FLOE_RETURN_IF_ERROR(AppendFile(paths[index]).apply_truncation(truncations[index], undo_directory, fence));
     }
     const Result<AppendFileStatus> status = measure_append_file(paths[index]);
     statuses.push_back(status ? *status : AppendFileStatus());

@@ -20,8 +20,9 @@ TEST(AppendFilesTest, FileIsNotRebuiltIfDifferentTailsHaveItsFingerprint) {
     const AppendFileTruncation truncation{.size = status.size,
                                           .fingerprints = {status.fingerprint},
                                           .versions = {measure_append_file(path)->version},
-                                          .must_save_tail = true};
-    return measure_append_files({path}, {truncation})->front().size;
+                                          .must_save_tail = true,
+                                          .location = {7, directory.get_path()}};
+    return measure_append_files({path}, {truncation}, {}, permit_any_change)->front().size;
   };
   const AppendFileStatus earlier = append_record('a');
   const AppendFileStatus later = append_record('b');

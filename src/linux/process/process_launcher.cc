@@ -276,21 +276,35 @@ Future<JobFiles> ProcessLauncher::inspect_files(std::string working_directory, s
 
 Future<std::vector<AppendFileStatus>> ProcessLauncher::measure_files(std::vector<std::string> paths,
                                                                      std::vector<AppendFileTruncation> truncations) {
-  return run_file_operation<std::vector<AppendFileStatus>>(
-      [paths, truncations] { return measure_append_files(paths, truncations); });
+  FileFence fence = truncations.empty()
+                        ? permit_any_change
+                        : fences_.create_fence(truncations.front().location, !truncations.front().is_rebuild_only);
+  return run_file_operation<std::vector<AppendFileStatus>>([paths, truncations, directory = undo_directory_, fence] {
+    return measure_append_files(paths, truncations, directory, fence);
+  });
 }
 
-Future<std::vector<std::string>> ProcessLauncher::roll_back_files(FileRollback rollback) {
-  return run_file_operation<std::vector<std::string>>(
-      [directory = undo_directory_, rollback] { return floe::roll_back_files(directory, rollback); });
+Future<FileRollbackResult> ProcessLauncher::roll_back_files(FileRollback rollback) {
+  // The fence exists from the start, so that a cancellation also ends a rollback that waits for an earlier one.
+  Future<> earlier_changes = fences_.wait_for_job_threads(rollback.location.job_id);
+  const FileFence fence = fences_.create_fence(rollback.location, rollback.needs_lease);
+  co_await std::move(earlier_changes);
+  Future<FileRollbackResult> result = run_file_operation<FileRollbackResult>(
+      [directory = undo_directory_, rollback, fence] { return floe::roll_back_files(directory, rollback, fence); });
+  co_return co_await result.as_result();
 }
 
-Future<> ProcessLauncher::expire_undo_logs(UndoLogLocation location, FileVersion first_version) {
+Future<> ProcessLauncher::wait_for_killed_processes() {
+  co_await exit_waiter_.wait_for_exits();
+  co_return co_await fences_.wait_for_cancelled_threads();
+}
+
+Future<> ProcessLauncher::expire_undo_logs(UndoLogExpiry expiry) {
   if (pending_operation_count_ >= kFileThreadCount / 2) {  // A hung file server must not occupy every thread.
     return Ok{};
   }
-  return run_file_operation<Ok>([directory = undo_directory_, location, first_version] {
-    floe::expire_undo_logs(directory, location, first_version);
+  return run_file_operation<Ok>([directory = undo_directory_, expiry] {
+    floe::expire_undo_logs(directory, expiry);
     return Ok{};
   });
 }

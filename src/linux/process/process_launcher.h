@@ -9,6 +9,7 @@
 #include "linux/files/written_files.h"
 #include "linux/process/core_binder.h"
 #include "linux/process/exit_waiter.h"
+#include "linux/process/file_fences.h"
 #include "linux/process/process_supervisor.h"
 #include "linux/worker_pool.h"
 
@@ -24,6 +25,7 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
         lease_(lease),
         socket_path_(std::filesystem::absolute(socket_path)),
         workers_(loop, kFileThreadCount),
+        fences_(loop, lease),
         supervisor_(loop, lease),
         binder_(loop),
         exit_waiter_(loop) {}
@@ -38,14 +40,15 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   CoreBinder& get_binder() { return binder_; }
 
   Result<std::unique_ptr<TaskProcess>> launch(const TaskCommand& command, TaskCallbacks callbacks) override;
-  Future<> wait_for_killed_processes() override { return exit_waiter_.wait_for_exits(); }
+  Future<> wait_for_killed_processes() override;
   Result<std::shared_ptr<SharedMemory>> create_shared_memory(size_t size, Callback on_notification) override;
   Future<JobFiles> inspect_files(std::string working_directory, std::vector<std::string> paths,
                                  std::vector<std::string> used_paths, std::vector<std::string> loaded_paths) override;
   Future<std::vector<AppendFileStatus>> measure_files(std::vector<std::string> paths,
                                                       std::vector<AppendFileTruncation> truncations) override;
-  Future<std::vector<std::string>> roll_back_files(FileRollback rollback) override;
-  Future<> expire_undo_logs(UndoLogLocation location, FileVersion first_version) override;
+  Future<FileRollbackResult> roll_back_files(FileRollback rollback) override;
+  void cancel_file_changes(const std::optional<std::string>& group) override { fences_.cancel_fences(group); }
+  Future<> expire_undo_logs(UndoLogExpiry expiry) override;
   uint64_t measure_free_memory() const override;
   std::vector<uint32_t> list_cores() const override { return get_allowed_cores(); }
   std::vector<TaskProcessStatus> list_processes(uint64_t job_id) const override {
@@ -66,6 +69,8 @@ class ProcessLauncher final : public TaskLauncher, public AsyncScope {
   const std::shared_ptr<WrittenFiles> written_files_ = std::make_shared<WrittenFiles>();
   const std::filesystem::path socket_path_;
   WorkerPool workers_;
+  /// It follows `workers_`, whose destructor waits for the threads that this one's cancels.
+  FileFences fences_;
   ProcessSupervisor supervisor_;
   CoreBinder binder_;
   ExitWaiter exit_waiter_;

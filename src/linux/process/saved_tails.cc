@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/system_error.h"
+#include "linux/files/undo_log.h"
 
 namespace floe {
 namespace {
@@ -26,24 +27,31 @@ bool copy_and_sync(int source, uint64_t offset, uint64_t end_offset, int destina
   return ::fsync(destination) == 0;
 }
 
-/// Some file systems cannot sync a directory.
-bool sync_entries(const std::filesystem::path& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return directory && (::fsync(directory.get()) == 0 || errno == EINVAL);
+Result<PinnedDirectory> open_tail_directory(const std::filesystem::path& path, CreationMode mode) {
+  Result<PinnedDirectory> directory = PinnedDirectory::open_owned(get_tail_directory(path), mode);
+  if (directory) {
+    ::chmod(directory->get_entry_path().c_str(), S_IRWXU);  // Earlier releases gave it the mode of the umask.
+  }
+  return directory;
 }
 
 }  // namespace
 
 std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path) {
   std::vector<SavedTail> tails;
+  Result<PinnedDirectory> opened = open_tail_directory(path, CreationMode::kOpenExisting);
+  if (!opened) {
+    return tails;
+  }
+  const auto directory = std::make_shared<const PinnedDirectory>(*std::move(opened));
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(get_tail_directory(path), error), end; !error && entry != end;
+  for (std::filesystem::directory_iterator entry(directory->get_entry_path(), error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    std::error_code size_error;
-    const uint64_t size = entry->file_size(size_error);
-    if (uint64_t offset = 0; !size_error && absl::SimpleAtoi(name.substr(0, name.find('-')), &offset)) {
-      tails.push_back({entry->path(), offset, offset + size});
+    const DirectoryEntry tail = open_directory_entry(entry->path());
+    if (uint64_t offset = 0;
+        check_private_file(tail.file.get(), name) && absl::SimpleAtoi(name.substr(0, name.find('-')), &offset)) {
+      tails.push_back({entry->path(), offset, offset + tail.get_size(), directory});
     }
   }
   std::ranges::sort(tails, std::greater(), &SavedTail::offset);
@@ -52,21 +60,18 @@ std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path) {
 
 Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset,
                    uint64_t version) {
-  const std::filesystem::path directory = get_tail_directory(path);
-  const std::filesystem::path tail_path = directory / fmt::format("{}-{:016x}", offset, version);
-  std::error_code error;
-  std::filesystem::create_directory(directory, error);
-  std::string temporary_path = directory / "partial.XXXXXX";
-  errno = error.value();
-  const FileDescriptor tail(error ? -1 : ::mkostemp(temporary_path.data(), O_CLOEXEC));
+  const Result<PinnedDirectory> directory = open_tail_directory(path, CreationMode::kCreateMissing);
+  FLOE_RETURN_IF_ERROR(directory);
+  const std::string tail_path = directory->get_entry_path(fmt::format("{}-{:016x}", offset, version));
+  std::string temporary_path = directory->get_entry_path("partial.XXXXXX");
+  const FileDescriptor tail(::mkostemp(temporary_path.data(), O_CLOEXEC));
   if (tail && copy_and_sync(file, offset, end_offset, tail.get()) &&
-      ::rename(temporary_path.c_str(), tail_path.c_str()) == 0 && sync_entries(directory) &&
-      sync_entries(directory.parent_path())) {
+      ::rename(temporary_path.c_str(), tail_path.c_str()) == 0 && sync_directory(directory->get_entry_path())) {
     return Ok{};
   }
   Error failure = make_system_error(
       "cannot save the records of later cuts in {} (two checkpoints expire such cuts, unless they are pinned)",
-      directory.native());
+      directory->get_path().native());
   ::unlink(temporary_path.c_str());
   return failure;
 }
@@ -80,7 +85,8 @@ Result<> write_tail(const SavedTail& tail, uint64_t first_offset, int file) {
   if (!source || ::lseek(file, static_cast<off_t>(first_offset), SEEK_SET) < 0 ||
       !copy_and_sync(source.get(), first_offset - tail.offset, size - 1, file) ||
       !copy_and_sync(source.get(), size - 1, size, file)) {
-    return make_system_error("cannot copy back the records in {}", tail.path.native());
+    return make_system_error("cannot copy back the records in {}",
+                             (tail.directory->get_path() / tail.path.filename()).native());
   }
   return Ok{};
 }

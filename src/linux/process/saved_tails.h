@@ -3,9 +3,11 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <vector>
 
 #include "base/result.h"
+#include "linux/files/pinned_path.h"
 
 namespace floe {
 
@@ -13,9 +15,11 @@ struct SavedTail {
   std::filesystem::path path;
   uint64_t offset = 0;
   uint64_t end_offset = 0;
+  /// `path` is valid as long as it.
+  std::shared_ptr<const PinnedDirectory> directory;
 };
 
-/// Returns the tails of `path`, by descending `offset`.
+/// Returns the tails of `path`, by descending `offset`. Omits those that another account may have written.
 std::vector<SavedTail> list_saved_tails(const std::filesystem::path& path);
 /// Durably saves the bytes of `path`, which is open as `file`, from `offset` to `end_offset`.
 Result<> save_tail(const std::filesystem::path& path, int file, uint64_t offset, uint64_t end_offset, uint64_t version);

@@ -1,0 +1,17 @@
+# W755: Undo logs that were absent, unmounted, moved, damaged or unwritable counted as "nothing changed"
+
+State: fixed
+
+**Found by** an independent tester (a model). Records repeated, and no file was named. So they did after the restore of a cut from a release without undo logs
+(L734).
+
+**Cause.** A rollback applied whatever logs it found. A failed log write set a flag only in the live record, which a restore discards.
+
+**Fix.** An index proves that the logs are complete, and each log has its synced size ([proof and preservation](../undo-proof-and-preservation.md)). Without
+that proof no file is changed and the job pauses. It resumes by itself once the logs are back. The record has the directories that were used. A log that cannot
+be written continues in the working directory, or else the index marks its version as inexact. A job that a release without logs has run past its cut pauses
+once.
+
+**Limit.** If the job had changed no file before the cut, and the log directory and the index are both lost, nothing shows that there were logs.
+
+**Test.** The first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.
