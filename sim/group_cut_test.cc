@@ -152,6 +152,20 @@ TEST_F(GroupCutTest, NewLeaderDoesNotPostponeTheCheckpointOfAGroup) {
   EXPECT_LT(cluster->get_scheduler().now() - cut_time, 65s);
 }
 
+// L729
+TEST_F(GroupCutTest, AbandonedCutOfAnIdleGroupExpires) {
+  options.node.checkpoint_interval = 20s;
+  start_cluster();
+  create_region("a");
+  const CutId restored_cut = save_group("a");
+  const CutId abandoned_cut = save_group("a");
+  wait_for(cluster_operator->restore({.cut = restored_cut, .groups = {"a"}}));
+  ASSERT_TRUE(wait_until([&] { return find_cut(cluster->get_record(), abandoned_cut) == nullptr; }));
+  const CutId last_cut = get_group(cluster->get_record(), "a").base_cut;
+  run_for(1min);
+  EXPECT_EQ(get_group(cluster->get_record(), "a").base_cut, last_cut);
+}
+
 // H738
 TEST_F(GroupCutTest, SavesFitAfterARollbackOfTheDefaultGroup) {
   start_cluster();

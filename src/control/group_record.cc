@@ -394,9 +394,8 @@ bool has_unsaved_state(const ClusterRecord& record, const std::string& group) {
 
 bool may_differ_from_base_cut(const ClusterRecord& record, const std::string& group) {
   const wire::StoredCutT* cut = find_base_cut(record, group);
-  // Only a new cut ends the report of unsynced files of an earlier generation, or expires the cuts of an emptied group.
-  const bool is_cut_outdated = cut != nullptr ? !cut->unsynced_files.empty()
-                                              : std::ranges::count(record.cuts, group, &wire::StoredCutT::group) > 0;
+  // Only a new cut ends the report of the unsynced files of an earlier generation.
+  const bool is_cut_outdated = cut != nullptr && !cut->unsynced_files.empty();
   return record.groups.empty() || is_cut_outdated || has_unsaved_state(record, group) ||
          std::ranges::any_of(record.job_locations, [&](const auto& location) {
            return location->group == group && is_job_unfinished(record, group, location->job_id);

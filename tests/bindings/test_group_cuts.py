@@ -260,3 +260,14 @@ def test_backup_is_restored_in_place_of_deleted_regions(cluster, import_region, 
         cluster.run("delete", name)
     cluster.run("restore", "--from", tmp_path / "backup")
     assert export_region("state") == contents
+
+
+def test_status_names_the_automatic_rollback_of_a_group(cluster):
+    cluster.create(4, checkpoint_interval="off", node_timeout="4s")
+    start_bands(cluster, "ocean", "2,3")
+    wait_for_progress(cluster, "ocean")
+    cluster.kill_nodes(3)
+    notice = "rolled group ocean back automatically after the failure of node 3"
+    wait_until(lambda: cluster.run_json("status", exit_code=None).get("reason") == notice, "the status has the notice")
+    cluster.run("restore", "--group", "ocean")
+    assert cluster.get_status()["reason"] == ""

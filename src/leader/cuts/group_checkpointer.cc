@@ -18,6 +18,14 @@ constexpr Duration kMinOverdueTime = 5s;
 /// How long an automatic rollback must have been barred before the periodic checkpoint is taken early.
 constexpr Duration kEarlyCheckpointDelay = 1s;
 
+/// Whether a restore has abandoned an unpinned cut of `group`. If that cut is unreadable, it stops every sweep.
+bool has_abandoned_cut(const ClusterRecord& record, const std::string& group) {
+  const std::set<CutId> history = list_cut_history(record, get_group(record, group).base_cut, group);
+  return std::ranges::any_of(record.cuts, [&](const auto& cut) {
+    return cut->group == group && !cut->is_pinned && !history.contains(cut->id);
+  });
+}
+
 }  // namespace
 
 Future<> GroupCheckpointer::run() {
@@ -76,10 +84,10 @@ bool GroupCheckpointer::has_plain_write() const {
   return is_after_base_cut(context_.get_record(), group_, get_group(context_.get_record(), group_).plain_write_epoch);
 }
 
-// The checkpoints of an empty group expire the cuts in which it was not.
+// Only new cuts expire the abandoned ones, and those in which an empty group was not empty.
 bool GroupCheckpointer::needs_checkpoint() const {
   const ClusterRecord& record = context_.get_record();
-  return has_group(record, group_) && (may_differ_from_base_cut(record, group_) ||
+  return has_group(record, group_) && (may_differ_from_base_cut(record, group_) || has_abandoned_cut(record, group_) ||
                                        (is_group_empty(record, group_) && !is_group_unused(record, group_)));
 }
 
