@@ -118,6 +118,27 @@ TEST_F(GroupCutTest, SweepAfterADetachMarksNoWriterOfAnotherGroup) {
   EXPECT_EQ(load_word("notes", 0), 2);
 }
 
+// L728. With periodic checkpoints off, nothing ends the reliance on the old roots.
+TEST_F(GroupCutTest, ManyPublicationsMarkNoWriterOfAnotherGroup) {
+  start_cluster();
+  create_region("notes");
+  create_region("scratch");
+  expect_completed(start_cut());
+  store_word(kNode3, "notes", 0, 1);
+  ASSERT_TRUE(wait_until([&] { return !has_changed_since_base_cut(cluster->get_record(), kNode3); }));
+  store_word(kNode3, "scratch", 0, 1);
+  bool is_marked = false;
+  for (uint64_t value = 1; value <= 64 && !is_marked; ++value) {
+    store_word(kNode4, "notes", 1, value);
+    while (has_changed_since_base_cut(cluster->get_record(), kNode4)) {
+      store_word(kNode3, "scratch", 0, value);
+      run_for(1s);
+    }
+    is_marked = has_changed_group(cluster->get_record(), "notes", kNode3);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_marked), "is_marked");
+}
+
 // W736
 TEST_F(GroupCutTest, UnsavedTimeIsThatOfTheGroupWithTheOldestUnsavedWrite) {
   start_cluster();

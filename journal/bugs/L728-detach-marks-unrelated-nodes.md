@@ -1,6 +1,6 @@
 # L728: After a detach, nodes that never held a group's page counted as its writers
 
-State: fixed
+State: partly fixed
 
 - **Found by** an independent tester (a model), on real processes.
 - **How it showed.** A node that had written only in one group died at an outage, and another group lost its acknowledged writes.
@@ -13,3 +13,4 @@ State: fixed
 - **Cost.** The old roots retain garbage until the group's next cut. Nodes are still marked if the disks are short of space, or from 48 roots on,
   which takes a group that cannot be checkpointed.
 - **Tests.** `GroupCutTest.SweepAfterADetachMarksNoWriterOfAnotherGroup`.
+  `GroupCutTest.ManyPublicationsMarkNoWriterOfAnotherGroup` is an expected failure for what remains.
