@@ -20,7 +20,7 @@ nothing, and the task has no other file. Text that its exit prints still repeats
 A flush is *known* if nothing can hold records above what was flushed, and otherwise at best *presumed*. A freeze ends the process unless every file is known, since
 that costs only time. A checkpoint has no such choice, and accepts a presumed flush. Naming those files instead would pause nearly every Python job after a crash.
 
-- A C or C++ stream is known if the program links only libraries of a list. Otherwise it is presumed if the file ends with a line of text.
+- A C or C++ stream is known if the program links only libraries of a list. Otherwise it is presumed if the file ends with a line of text, or is empty.
   **Limit:** a library that holds whole lines above a stream, or a buffer in the program itself, escapes a checkpoint. A freeze is exact for the former.
 - Python's binary file is presumed unless an object of a library refers to it. For `gzip`, `bz2`, `lzma` and zlib the flush ends the member, so the compressed
   bytes differ from a plain run's and the contents do not. Python's later members have the default level. Ending a member after each step was rejected for its ratio.

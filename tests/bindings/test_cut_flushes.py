@@ -1,10 +1,12 @@
 """A cut holds the records that its own flush has written, and counts a file as flushed only with evidence."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until
+from harness.scripted_job import TEMPLATE
 
 DIRECTORY = Path(__file__).parent / "file_buffers"
 
@@ -51,6 +53,36 @@ def test_job_runs_on_after_a_cut_inside_the_step_that_has_created_its_file(clust
     cluster.cut_power()
     cluster.power_on()
     assert jobs.get_states()["job"] == "running"
+
+
+@pytest.mark.parametrize("command", ["checkpoint", "freeze"])
+@pytest.mark.parametrize("pipeline", ["| grep .", "| tee log | grep .", "| tee log"])
+def test_cut_holds_the_output_in_a_filter(installation, cluster, tmp_path, pipeline, command):
+    cluster.create(1, checkpoint_interval="off")
+    source = TEMPLATE.format(setup="", step="    print(task.step_index)")
+    options = ["--name=job", "--tasks=1", "--background", "--", "sh", "-c", f'"$0" -c "$1" {pipeline}']
+    floe = ["env", f"--chdir={tmp_path}", "floe", "--cluster", cluster.directory]
+    installation.run(*floe, "run", *options, installation.python, source)
+    cluster.wait_for_step("job", 5)
+    named_paths = cluster.run_json(command)["unsynced_files"]
+    cluster.run("restore", "--paused")
+    step_count = cluster.get_job("job")["step_index"]
+    assert cluster.run("logs", "job").stdout.split() == list(map(str, range(step_count))) and named_paths == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K9: no member of a compressed file ends after a step")
+def test_cut_inside_a_restartable_step_holds_the_earlier_records_of_a_compressor(cluster, jobs):
+    cluster.create(1, deadline="10s")
+    step = """
+        print(task.step_index, file=log)
+        if task.step_index == 5:
+            open("has_appended", "w").close()
+            wait_for_file("job.done")
+    """
+    jobs.start_job("job", "--tasks=1", "--restartable", setup="import gzip; log = gzip.open('log', 'at')", step=step)
+    jobs.wait_for_file("has_appended")
+    cluster.run("freeze")
+    assert subprocess.run(["zcat", jobs.directory / "log"], capture_output=True).stdout.startswith(b"0\n1\n")
 
 
 @pytest.mark.parametrize("command", ["checkpoint", "freeze"])

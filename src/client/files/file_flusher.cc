@@ -59,9 +59,13 @@ bool has_library_format(const std::string& path, const OpenFile& file) {
           (is_symbol_imported("BZ2_bzWrite", "/libbz2") || is_symbol_imported("BZ2_bzwrite", "/libbz2")));
 }
 
-/// A library that buffers text writes blocks, which rarely end with a line.
+/// A library that buffers text writes blocks, which rarely end with a line. An empty file is
+/// usually a log of errors.
 bool ends_with_text_line(const OpenFile& file) {
   const std::string bytes = read_last_bytes(file);
+  if (std::error_code error; bytes.empty() && std::filesystem::is_empty(file.links.front(), error)) {
+    return !is_symbol_imported("xmlTextWriter", "/libxml2") && !is_symbol_imported("ffinit", "/libcfitsio");
+  }
   return bytes.ends_with('\n') && bytes.find('\0') == std::string::npos;
 }
 
@@ -120,8 +124,8 @@ struct FileFlusher::Flush {
 bool FileFlusher::may_have_files() const {
   bool has_stream = false;
   visit_c_streams([&](FILE* stream) { has_stream |= !is_standard_stream(stream) && ::__fwritable(stream) != 0; });
-  return has_stream || binding_flusher_ != nullptr || library_flusher_ != nullptr || !flushed_descriptors_.empty() ||
-         has_open_datasets();
+  return has_stream || has_presumed_files_ || binding_flusher_ != nullptr || library_flusher_ != nullptr ||
+         !flushed_descriptors_.empty() || has_open_datasets();
 }
 
 // Each binding flushes its own buffers of stdout and stderr after a step.
@@ -221,6 +225,22 @@ FileFlusher::Certainty FileFlusher::flush_file(Flush& flush, const std::string& 
   return has_hidden_writer ? Certainty::kUnflushed : certainty;
 }
 
+// The node lists "/dev/stdout" as open if the output has a second stream or a filter.
+void FileFlusher::flush_output(const Flush& flush, FlushedFiles& result) {
+  const bool has_second_stream = has_second_output_stream();
+  const bool is_stream_flushed = has_second_stream && flush.is_for_cut() && flush.may_call_libraries();
+  if (is_stream_flushed) {
+    flush_unclosed_streams();
+    flush_fortran_output();
+  }
+  const DrainedFilters filters = drain_tee_filters(flush.is_for_cut() ? kFilterTimeoutAtCut : kFilterTimeoutAfterStep);
+  std::ranges::copy_if(filters.paths, std::back_inserter(result.paths),
+                       [&](const std::string& path) { return !flush.files.contains(path); });
+  if (filters.are_all_drained && (has_second_stream ? is_stream_flushed : filters.has_filter)) {
+    (has_second_stream ? result.presumed_paths : result.paths).emplace_back("/dev/stdout");
+  }
+}
+
 FlushedFiles FileFlusher::flush_files(FlushOccasion occasion) {
   has_flushed_ = true;
   Flush flush{occasion};
@@ -250,17 +270,9 @@ FlushedFiles FileFlusher::flush_files(FlushOccasion occasion) {
       (certainty == Certainty::kKnown ? result.paths : result.presumed_paths).push_back(path);
     }
   }
-  if (flush.is_for_cut() && has_second_output_stream() && flush.may_call_libraries()) {
-    flush_unclosed_streams();
-    flush_fortran_output();
-    result.presumed_paths.emplace_back("/dev/stdout");
-  }
   erase_files_of_children("/proc/self", result);
-  for (std::string& path : drain_tee_filters(flush.is_for_cut() ? kFilterTimeoutAtCut : kFilterTimeoutAfterStep)) {
-    if (!flush.files.contains(path)) {
-      result.paths.push_back(std::move(path));
-    }
-  }
+  has_presumed_files_ = !result.presumed_paths.empty();
+  flush_output(flush, result);
   return result;
 }
 

@@ -62,6 +62,7 @@ class FileFlusher {
   std::set<int> flush_streams(bool ignores_threads);
   Certainty flush_file(Flush& flush, const std::string& path, const OpenFile& file);
   Certainty flush_descriptor(Flush& flush, const std::string& path, const OpenFile& file, int descriptor) const;
+  static void flush_output(const Flush& flush, FlushedFiles& result);
   /// Returns false if a new process could not open the file.
   bool mark_hdf5_file_closed(const Flush& flush, int descriptor);
 
@@ -72,6 +73,8 @@ class FileFlusher {
   /// The status flags that `mark_hdf5_file_closed` has cleared, by descriptor.
   std::map<int, uint8_t> hdf5_status_flags_;
   bool has_flushed_ = false;
+  /// The last flush has found a file such as one of HDF5, which `may_have_files` could not see.
+  bool has_presumed_files_ = false;
 };
 
 /// The one that the bindings configure.

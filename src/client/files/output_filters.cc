@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <cstdlib>
@@ -15,7 +15,6 @@
 #include <utility>
 
 #include "base/file_descriptor.h"
-#include "ipc/unobserved_call.h"
 #include "wire/task_protocol.h"
 
 namespace floe {
@@ -56,13 +55,11 @@ bool is_filtered(const OutputStream& stream) {
 }
 
 // The node reuses the descriptor in `path` after the task's end. O_PATH does not open the other file.
+// The node observes the second open, from which it learns that a filter may hold output.
 void open_node_pipe(const std::string& path, ino_t inode, NodePipe& node_pipe) {
   const FileDescriptor pipe(::open(path.c_str(), O_PATH | O_CLOEXEC));
   if (node_pipe.descriptor < 0 && get_pipe_inode(pipe.get()) == inode) {
-    // The node would take this open for the program's second stream of its output.
-    const std::string link = fmt::format("/proc/self/fd/{}", pipe.get());
-    node_pipe = {static_cast<int>(ipc::make_unobserved_call(SYS_openat, AT_FDCWD, link.c_str(), O_WRONLY | O_CLOEXEC)),
-                 inode};
+    node_pipe = {::open(fmt::format("/proc/self/fd/{}", pipe.get()).c_str(), O_WRONLY | O_CLOEXEC), inode};
   }
 }
 
@@ -86,6 +83,13 @@ void open_node_output_pipes() {
       open_node_pipe(paths[1], node_inodes[1], notice_pipe);
     }
   }
+}
+
+ino_t find_filter_pipe(const char* path) {
+  struct stat status {};
+  return ::stat(path, &status) == 0 && S_ISFIFO(status.st_mode) && std::ranges::count(node_inodes, status.st_ino) == 0
+             ? status.st_ino
+             : 0;
 }
 
 bool is_node_output_pipe(int descriptor) {

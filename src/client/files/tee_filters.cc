@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/files/open_files.h"
+#include "client/files/output_filters.h"
 
 namespace floe {
 namespace {
@@ -22,19 +23,6 @@ std::string read_word(const fs::path& path) {
   return word;
 }
 
-/// Returns the descriptor of this process that writes to the stdin of the process with the /proc `directory`, or -1.
-int find_input_writer(const fs::path& directory) {
-  std::error_code error;
-  const fs::path input = fs::read_symlink(directory / "fd/0", error);
-  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
-    if (input.native().starts_with("pipe:") &&
-        input == fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), error)) {
-      return descriptor;
-    }
-  }
-  return -1;
-}
-
 /// Whether the pipe is empty, and its reader sleeps in its next read.
 bool is_drained(int descriptor, const fs::path& directory) {
   int byte_count = 0;
@@ -45,26 +33,37 @@ bool is_drained(int descriptor, const fs::path& directory) {
 }  // namespace
 
 // A filter is a sibling in a pipeline, or a child after a process substitution.
-std::vector<std::string> drain_tee_filters(Duration timeout) {
-  std::vector<fs::path> directories = list_child_directories("/proc/self");
-  if (const fs::path parent = fmt::format("/proc/{}", ::getppid()); read_word(parent / "comm").ends_with("sh")) {
-    std::ranges::move(list_child_directories(parent), std::back_inserter(directories));
+DrainedFilters drain_tee_filters(Duration timeout) {
+  std::map<ino_t, int> descriptor_by_pipe{{find_filter_pipe("/proc/self/fd/1"), STDOUT_FILENO},
+                                          {find_filter_pipe("/proc/self/fd/2"), STDERR_FILENO}};
+  descriptor_by_pipe.erase(0);
+  if (descriptor_by_pipe.empty()) {
+    return {};
   }
+  std::vector<fs::path> directories = list_child_directories("/proc/self");
+  std::ranges::move(list_child_directories(fmt::format("/proc/{}", ::getppid())), std::back_inserter(directories));
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  std::vector<std::string> paths;
+  DrainedFilters filters{.has_filter = true};
   for (const fs::path& directory : directories) {
     const std::string name = read_word(directory / "comm");
-    const int descriptor = name == "tee" || name == "cat" ? find_input_writer(directory) : -1;
+    const auto input = descriptor_by_pipe.find(find_filter_pipe((directory / "fd/0").c_str()));
+    if (input == descriptor_by_pipe.end() || (name != "tee" && name != "cat")) {
+      continue;
+    }
     bool is_idle = false;
-    while (descriptor >= 0 && !(is_idle = is_drained(descriptor, directory)) &&
-           std::chrono::steady_clock::now() < deadline) {
+    while (!(is_idle = is_drained(input->second, directory)) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
     }
-    for (const auto& [path, file] : is_idle ? list_regular_files(directory) : OpenFileMap()) {
-      paths.push_back(path);
+    if (is_idle) {
+      for (const auto& [path, file] : list_regular_files(directory)) {
+        filters.paths.push_back(path);
+      }
+      filters.are_all_drained &= find_filter_pipe((directory / "fd/1").c_str()) == 0;
+      descriptor_by_pipe.erase(input);
     }
   }
-  return paths;
+  filters.are_all_drained &= descriptor_by_pipe.empty();
+  return filters;
 }
 
 }  // namespace floe

@@ -234,14 +234,16 @@ Result<CallResult> FileCallHandler::dispatch_call(const FileCall& call) {
   return CallResult();
 }
 
-// Between its fork and its exec, a member of a pipeline is still the shell.
+// Between its fork and its exec, a member of a pipeline is still the shell. The files of `tee` are like its
+// redirections.
 void FileCallHandler::note_open_for_writing() {
   const auto read_program = [](pid_t thread_id) {
     std::error_code error;
     return fs::read_symlink(fmt::format("/proc/{}/exe", thread_id), error);
   };
   if (!state_.has_own_files && !(is_plain_pipeline(command_) && read_parent_id(caller_id_) == state_.process_id &&
-                                 read_program(caller_id_) == read_program(state_.process_id))) {
+                                 (read_program(caller_id_) == read_program(state_.process_id) ||
+                                  read_program(caller_id_).filename() == "tee"))) {
     state_.has_own_files = true;
   }
 }
@@ -251,9 +253,9 @@ void FileCallHandler::note_output(const FileCall& call) {
     std::error_code error;
     return fs::read_symlink(fmt::format("/proc/{}/fd/{}", thread_id, descriptor), error);
   };
-  if (call.kind == Kind::kWrite && !state_.has_started && !state_.has_own_files) {
+  if (call.kind == Kind::kWrite && !state_.has_started && !state_.has_filtered_start_text) {
     const fs::path target = read_target(caller_id_, call.descriptor);
-    state_.has_own_files =
+    state_.has_filtered_start_text =
         target == read_target(caller_id_, STDOUT_FILENO) && target != read_target(state_.process_id, STDOUT_FILENO);
   }
 }

@@ -56,7 +56,7 @@ class FileCallHandler {
   void apply_truncation(const RestartTracker::Outcome& outcome, ObservedFile& file);
   /// A store to a mapping makes no call, so each FileVersion needs the mapped bytes before the program runs in it.
   void log_mapped_files();
-  // Each updates TaskFileState::has_own_files. The second is for a write to no file of the job.
+  // Each updates what TaskFileState says of a second process. `note_output` is for a write to no file of the job.
   void note_open_for_writing();
   void note_output(const FileCall& call);
   /// Whether the job has named the file with `--append-file`, which has its own rollback.

@@ -286,6 +286,7 @@ OpenFiles FileObserver::list_open_files(const std::vector<std::string>& flushed_
         state_->events.push_back({FileEventKind::kContinuable, path});
         state_->has_events = true;
       }
+      files.is_restart_destructive |= state_->has_filtered_start_text;
       if (std::ranges::count(files.mapped_paths, path) > 0) {
         continue;
       }

@@ -42,9 +42,11 @@ struct TaskFileState {
   std::atomic<bool> is_stopped = false;
   std::atomic<uint64_t> write_count = 0;
   std::atomic<bool> has_events = false;
-  /// The task has changed a file other than through a redirection of a plain pipeline, or its start has printed to such
-  /// a pipeline. A second process may then leave other files than a single one.
+  /// The task has changed a file other than through a redirection of a plain pipeline. A second process may then leave
+  /// other files than a single one.
   std::atomic<bool> has_own_files = false;
+  /// The start has printed to a filter, whose file would get that text again from a second process.
+  std::atomic<bool> has_filtered_start_text = false;
 
   std::mutex mutex;  ///< Guards the members below.
   std::vector<FileEvent> events;
