@@ -1,6 +1,7 @@
 #pragma once
 
 #include "leader/leader_context.h"
+#include "wire/admin.fbs.h"
 
 namespace floe {
 
