@@ -358,7 +358,8 @@ TEST_F(JobServiceTest, UnreadableSnapshotIsRefused) {
   EXPECT_TRUE(cluster_.restore_jobs(Buffer::copy_from("not a snapshot")).has_error(ErrorCode::kDataLoss));
   wire::JobSnapshotT snapshot;
   snapshot.format_version = kJobSnapshotVersion + 1;
-  EXPECT_THAT(cluster_.restore_jobs(wire::serialize(snapshot)).error().message, HasSubstr("format version 2"));
+  EXPECT_THAT(cluster_.restore_jobs(wire::serialize(snapshot)).error().message,
+              HasSubstr(fmt::format("format version {}", snapshot.format_version)));
 }
 
 TEST_F(JobServiceTest, ReportThatBothHomesReceiveIsAppendedOnce) {
