@@ -301,11 +301,17 @@ void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fa
       cluster.get_cut_oracle().record_node_loss();
       break_disk(cluster, faults, random, victim);
     }
+    cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
     if (draw_chance(random, 0.3)) {
       start_snapshot_burst(cluster, random);
       scheduler.run_for(5ms);
     }
-    cluster_operator.set_entry_node(status->leader);  // A node that is still joining refuses requests.
+    if (draw_chance(random, 0.2)) {
+      cluster_operator.save_cut({.kind = wire::CutKind::kFreeze}).detach();
+      scheduler.run_for(1ms);
+      cluster_operator.thaw().detach();
+      scheduler.run_for(1ms + draw_duration(random, 20ms));
+    }
     const Result<wire::CutReplyT> reply = cluster.run(cluster_operator.save_cut(
         {.kind = wire::CutKind::kFreeze, .deadline_seconds = status->deadline_seconds, .is_alarm = true}));
     cluster_operator.set_entry_node(NodeId::kNone);

@@ -19,8 +19,9 @@ void run_faulty_alarm(CheckedCluster& cluster, Operator& cluster_operator, Fault
                       PlainClients& clients);
 
 /// Raises an alarm as soon as `floe status` would print PROTECTED, whatever the cluster is doing. Aborts unless the
-/// freeze completes in the time that the status gives as available, and interrupts no job. A burst of snapshots may
-/// precede the alarm. One disk may break at it, which may cost a job its step, and no other fault may be in progress.
+/// freeze completes in the time that the status gives as available, and interrupts no job. A burst of snapshots, or a
+/// freeze and its thaw, may precede the alarm. One disk may break at it, which may cost a job its step, and no other
+/// fault may be in progress.
 void run_protected_alarm(CheckedCluster& cluster, Operator& cluster_operator, FaultInjector& faults, Random& random);
 
 }  // namespace floe::sim

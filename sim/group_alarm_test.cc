@@ -7,6 +7,12 @@ namespace {
 constexpr uint64_t kOldValue = 1;
 constexpr uint64_t kNewValue = 2;
 
+Future<wire::StepResult> load_and_sleep(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {
+  const ClientThread thread{process.get_client(), 1};
+  co_await machine.mapping.load(thread, page * kPageSize);
+  co_return co_await sleep_through_step(machine, 40s);
+}
+
 /// The victim writes to `victim_group`, and kNode1 to "ocean".
 class GroupAlarmTest : public ScriptedCluster {
  protected:
@@ -17,7 +23,7 @@ class GroupAlarmTest : public ScriptedCluster {
     start_cluster();
     cluster_operator->set_entry_node(kNode1);
     for (const std::string& group : {victim_group, std::string("ocean")}) {
-      first_pages_[group] = cluster_operator->create_region(group, "words" + group, 2 * kPageSize).first_page;
+      first_pages[group] = cluster_operator->create_region(group, "words" + group, 2 * kPageSize).first_page;
     }
     store_word(victim, victim_group, kOldValue);
     store_word(kNode1, "ocean", kOldValue);
@@ -29,14 +35,14 @@ class GroupAlarmTest : public ScriptedCluster {
   Future<uint64_t> start_store_word(NodeId node, const std::string& group, uint64_t value, uint64_t page_index) {
     cluster->get_group_oracle().record_writer(group, node);
     const ClientThread thread{wait_for(cluster->attach(node, group)).client, 1};
-    return cluster->get_machine(node).mapping.store(thread, (first_pages_.at(group) + page_index) * kPageSize, value);
+    return cluster->get_machine(node).mapping.store(thread, (first_pages.at(group) + page_index) * kPageSize, value);
   }
   void store_word(NodeId node, const std::string& group, uint64_t value, uint64_t page_index = 0) {
     wait_for(start_store_word(node, group, value, page_index));
   }
   uint64_t load_word(NodeId node, const std::string& group, uint64_t page_index = 0) {
     const ClientThread thread{wait_for(cluster->attach(node, group)).client, 1};
-    return wait_for(cluster->get_machine(node).mapping.load(thread, (first_pages_.at(group) + page_index) * kPageSize));
+    return wait_for(cluster->get_machine(node).mapping.load(thread, (first_pages.at(group) + page_index) * kPageSize));
   }
   Future<wire::CutReplyT> start_freeze(Duration timeout = kDeadline, bool is_alarm = true) {
     return cluster_operator->save_cut(
@@ -70,9 +76,7 @@ class GroupAlarmTest : public ScriptedCluster {
 
   std::string victim_group = "notes";
   bool does_victim_own_saved_page = false;
-
- private:
-  std::map<std::string, PageIndex> first_pages_;
+  std::map<std::string, PageIndex> first_pages;
 };
 
 // L724.
@@ -211,6 +215,25 @@ TEST_F(GroupAlarmTest, NothingIsDiscardedOnceTheMainsIsBack) {
   run_for(20s);
   cluster->resume(kNode4);
   expect_all_saved(start_freeze());
+}
+
+TEST_F(GroupAlarmTest, JobThatStallsOnALostNodeHasTimeForItsStep) {
+  uint64_t page_index = 0;
+  step = [&](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return load_and_sleep(process, machine, first_pages.at("ocean") + page_index);
+  };
+  does_victim_own_saved_page = true;
+  start_groups(kNode4);
+  run_job_in_group("ocean", kNode1);
+  run_for(90s);
+  store_word(kNode4, victim_group, kNewValue);
+  cluster->cut_power(kNode4);
+  page_index = 1;
+  run_for(40s);
+  const wire::CutReplyT reply = wait_for(start_freeze(4min));
+  EXPECT_EQ(reply.unsaved_groups, std::vector{victim_group}) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
+  EXPECT_GT(reply.seconds, 150);
 }
 
 // H741.

@@ -270,6 +270,8 @@ Future<> CutScheduler::resume_inherited_alarm() {
 
 Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock, TimePoint deadline, bool is_alarm) {
   const bool was_freezing = is_freezing();
+  // Every machine may report the same outage.
+  const TimePoint recorded_deadline = is_alarmed() ? alarm_deadline_ : TimePoint::max();
   if (stops_.get_freeze_state() == FreezeState::kRunning) {
     alarm_deadline_ = TimePoint::max();
     partial_freeze_.begin_freeze();
@@ -291,7 +293,8 @@ Future<wire::CutReplyT> CutScheduler::join_freeze(AsyncMutex::Lock request_lock,
       attempt_->shorten_waits(joined_deadline_);
     }
   }
-  if (is_alarm) {  // It needs no commit if a new attempt has just queued its own.
+  if (is_alarm && report_time + kRetryDelay < recorded_deadline) {
+    // It needs no commit if a new attempt has just queued its own.
     run_in_background("recording the alarm", record_alarm(context_, report_time));
   }
   request_lock.reset();
