@@ -123,6 +123,20 @@ TEST_F(AlarmPriorityTest, ExportOfNoTaskWaitsForTheFreeze) {
 }
 
 // W712.
+TEST_F(AlarmPriorityTest, ExportOfACutWaitsForTheAlarm) {
+  start_job_with_step(10s);
+  Future<wire::CutReplyT> freeze = raise_alarm(1min);
+  run_for(1s);
+  const wire::OpenExportRequestT request{
+      .region = "shared", .cut = cluster->get_record().base_cut, .yields_to_freeze = true};
+  Future<wire::OpenExportReplyT> image = cluster->call<wire::OpenExportReplyT>(cluster->connect(kNode2), request);
+  run_for(3s);
+  EXPECT_FALSE(image.is_ready());
+  expect_completed(std::move(freeze));
+  wait_for(std::move(image));
+}
+
+// W712.
 TEST_F(AlarmPriorityTest, VerificationPausesWhileTheFreezeWaitsForAStep) {
   start_job_with_step(10s);
   Future<wire::CutReplyT> freeze = raise_alarm(1min);

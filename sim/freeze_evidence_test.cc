@@ -75,6 +75,18 @@ TEST_F(FreezeEvidenceTest, JobsWaitAfterAPowerOnUntilAnUnmeasuredUpsHasRecharged
   EXPECT_GE(call<wire::StatusReplyT>(wire::StatusRequestT{}).deadline_seconds, to_seconds(options.node.deadline) / 2);
 }
 
+// L922, seed 1704. The checkpoint outlasts several periods of the return of idle pages.
+TEST_F(FreezeEvidenceTest, LaptopDoesNotReturnThePagesThatACheckpointIsSaving) {
+  battery_nodes = {kNode4};
+  start_cluster();
+  store(kNode4, first_page, 1);
+  set_sync_latency(1s);
+  expect_completed(start_cut());
+  for (const NodeId home : cluster->get_record().homes) {
+    EXPECT_FALSE(has_changed_since_base_cut(cluster->get_record(), home)) << "node " << to_index(home);
+  }
+}
+
 // H921, seed 7000519. The request is that of a home which has not noticed the failure.
 TEST_F(FreezeEvidenceTest, LeaderRefusesToActivateAFailedHost) {
   set_step_time(100ms);

@@ -17,6 +17,15 @@ constexpr uint64_t kMaxReturnedPageCount = 4096;
 constexpr Duration kReturnTimeout = 10s;
 constexpr size_t kMaxConcurrentRunCount = 32;
 
+/// Whether `node` has changed `group` since its base cut, and since the stop point of any cut that is saving it now.
+bool has_uncaptured_change(const ClusterRecord& record, const wire::DirectiveT& directive, const std::string& group,
+                           NodeId node) {
+  const bool is_captured = directive.capture_epoch != 0 && directive.capture_epoch == directive.cut_epoch &&
+                           includes_group(directive.saved_groups, group);
+  return has_changed_group(record, group, node) &&
+         (!is_captured || get_change_epoch(record, group, node) >= directive.cut_epoch);
+}
+
 }  // namespace
 
 PageReturner::PageReturner(const NodeOptions& options, wire::Router& router, Replica& replica, Participant& participant)
@@ -85,7 +94,8 @@ Future<> PageReturner::return_idle_pages(std::vector<PageRun> runs) {
     // The receiver counts as having changed the group of each page, so its loss would roll that group back.
     std::erase_if(runs, [this](const PageRun& run) {
       const std::string& group = participant_.get_groups().get_page_group(run.first);
-      return !is_suspend_imminent_ && !has_changed_group(replica_.get_record(), group, messenger_.get_self());
+      return !is_suspend_imminent_ &&
+             !has_uncaptured_change(replica_.get_record(), participant_.get_directive(), group, messenger_.get_self());
     });
   }
   if (!runs.empty()) {

@@ -66,6 +66,12 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
 
   const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
   AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
+  // Its reads would take links and disks from the freeze. An alarm that has failed admits them, since it may never end.
+  while (request.yields_to_freeze && is_alarm_state(stops_.get_freeze_state()) && !stops_.is_frozen()) {
+    client_lock.reset();
+    co_await stops_.wait_for_change();
+    client_lock = co_await context_.writer.lock_client_queue();
+  }
   // A compaction may have given the cut a new root meanwhile.
   const wire::StoredCutT* current = find_cut_part(context_.get_record(), cut.id, cut.group);
   lease.root = std::make_unique<wire::BlobT>(current != nullptr ? *current->root : *cut.root);
