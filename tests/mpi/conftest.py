@@ -84,6 +84,8 @@ class RingJob:
         else:
             wait_until(lambda: "result" in self.cluster.run("logs", "ring").stdout, "the result")
         output = self.cluster.run_json("logs", "ring")
+        # Whether a rollback finds bytes to remove depends on when the history was last flushed.
+        output["stderr"] = re.sub(r"\[floe: the bytes that the rollback removed .*\]\n", "", output["stderr"])
         step_count, result = map(int, re.search(r"result (\d+) (\d+)\n$", output["stdout"]).groups())
         assert result == compute_ring_result(self.rank_count, step_count, "drift" not in self.mode)
         assert (self.directory / "history").read_text().split() == list(map(str, range(step_count)))
