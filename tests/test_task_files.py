@@ -209,6 +209,15 @@ def test_open_file_in_memory_is_named(cluster, tmp_path):
         assert cluster.run_json("freeze")["unsynced_files"] == [str(tmp_path / "history")]
 
 
+def test_closed_file_in_memory_is_named_by_each_cut_while_its_task_runs(cluster, tmp_path):
+    with create_mount_namespace() as run_command:
+        run_command("mount", "-t", "tmpfs", "none", tmp_path)
+        run_command(get_program("floe"), "up", "--cluster", cluster.directory, "--nodes=1")
+        start_shell_job(cluster, f"cd {tmp_path}; echo 1 >> history; echo 1 > scratch; rm scratch")
+        for command in ["checkpoint", "freeze"]:
+            assert cluster.run_json(command)["unsynced_files"] == [str(tmp_path / "history")]
+
+
 @pytest.mark.parametrize("link_name, file_name", [("", "link/history"), ("history", "link")])
 def test_append_file_behind_a_link_to_memory_is_named(cluster, tmp_path, link_name, file_name):
     cluster.create(1, checkpoint_interval="off")

@@ -113,7 +113,8 @@ std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>&
 }
 
 Result<std::set<std::string>> list_volatile_files(const std::vector<pid_t>& process_ids,
-                                                  std::set<std::string> declared_files) {
+                                                  std::set<std::string> declared_files,
+                                                  const std::set<std::string>& closed_files) {
   const Result<std::vector<Mount>> mounts = read_mount_table();
   FLOE_RETURN_IF_ERROR(mounts);
   std::set<std::string> paths = std::move(declared_files);
@@ -123,9 +124,14 @@ Result<std::set<std::string>> list_volatile_files(const std::vector<pid_t>& proc
       paths.insert(path);
     }
   }
-  std::erase_if(paths, [&](const std::string& path) {
+  const auto is_in_memory = [&](const std::string& path) {
     const Mount* mount = find_mount(*mounts, fs::path(path).lexically_normal());
-    return mount == nullptr || mount->kind != FileSystemKind::kMemory;
+    return mount != nullptr && mount->kind == FileSystemKind::kMemory;
+  };
+  std::erase_if(paths, std::not_fn(is_in_memory));
+  std::ranges::copy_if(closed_files, std::inserter(paths, paths.end()), [&](const std::string& path) {
+    std::error_code error;
+    return is_in_memory(path) && fs::file_size(path, error) > 0 && !error;
   });
   return paths;
 }

@@ -41,9 +41,11 @@ Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std
 std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids);
 
 /// Returns the files that no sync can make durable because their file system is in memory: those of `declared_files`,
-/// and those that `process_ids` and their descendants have open for writing outside /dev, /proc, /run and /sys.
+/// those of `closed_files` that exist and are not empty, and those that `process_ids` and their descendants have open
+/// for writing outside /dev, /proc, /run and /sys.
 Result<std::set<std::string>> list_volatile_files(const std::vector<pid_t>& process_ids,
-                                                  std::set<std::string> declared_files);
+                                                  std::set<std::string> declared_files,
+                                                  const std::set<std::string>& closed_files);
 
 /// Runs `plan` on a thread that nothing joins, since it may never end. The result is the paths whose sync failed.
 std::future<std::map<std::string, Error>> start_sync(SyncPlan plan);

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "linux/process/child_process.h"
 
@@ -122,6 +123,7 @@ Future<> TaskFileSyncer::sync_files() {
   } else if (planning_count_ == 0 && pending_syncs_.empty()) {
     used_directories_.clear();
     volatile_files_.clear();
+    writer_ids_by_volatile_file_.clear();
     co_return Ok{};
   }
   uint64_t unwritten_bytes = read_unwritten_byte_count();
@@ -155,22 +157,31 @@ Future<> TaskFileSyncer::start_syncs() {
   std::vector<std::string> written_paths;
   for (const auto& [path, is_kept_open] : written_files_->take_paths()) {
     written_paths.push_back(path);
-    if (is_kept_open && !path.starts_with("/run/")) {
-      files.insert(path);
+    if (!path.starts_with("/run/")) {
+      writer_ids_by_volatile_file_[path] = process_ids;
+      if (is_kept_open) {
+        files.insert(path);
+      }
     }
   }
+  const auto closed_paths = std::views::keys(writer_ids_by_volatile_file_);
+  const std::set<std::string> closed_files(closed_paths.begin(), closed_paths.end());
   Future<SyncPlans> planning = planner_.run<SyncPlans>([process_ids, directories = used_directories_, written_paths] {
     return plan_syncs(process_ids, directories, written_paths);
   });
   for (const auto& [process_id, paths] : append_files_) {
     files.insert(paths.begin(), paths.end());
   }
-  Future<std::set<std::string>> listing =
-      planner_.run<std::set<std::string>>([process_ids, files] { return list_volatile_files(process_ids, files); });
+  Future<std::set<std::string>> listing = planner_.run<std::set<std::string>>(
+      [process_ids, files, closed_files] { return list_volatile_files(process_ids, files, closed_files); });
   std::erase_if(append_files_, [this](const auto& entry) { return !tasks_.contains(entry.first); });
   const Result<SyncPlans> plans = co_await planning.as_result();
   const Result<std::set<std::string>> volatile_files = co_await listing.as_result();
   volatile_files_ = volatile_files ? *volatile_files : std::set<std::string>{"/"};
+  std::erase_if(writer_ids_by_volatile_file_, [&](const auto& entry) {
+    return (closed_files.contains(entry.first) && !volatile_files_.contains(entry.first)) ||
+           std::ranges::none_of(entry.second, [this](pid_t process_id) { return tasks_.contains(process_id); });
+  });
   --planning_count_;
   progress_.notify_all();
   if (!plans) {

@@ -64,6 +64,8 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   std::set<std::string> used_directories_;
   /// Those of each task that has run since the last sync started.
   std::map<pid_t, std::vector<std::string>> append_files_;
+  /// The named files in memory that tasks have written, each with the tasks that ran then. It is named while one does.
+  std::map<std::string, std::vector<pid_t>> writer_ids_by_volatile_file_;
   /// The result of `list_volatile_files` at the last sync.
   std::set<std::string> volatile_files_;
   size_t planning_count_ = 0;
