@@ -31,3 +31,15 @@ An entry needs no data block, so a full disk can still mark a version as inexact
 It pauses if a path is left with changes of later steps, with three exceptions, which are only named. A log that the job has only appended to, and that another
 program shares, would otherwise stop the job at each crash. A cut inside a `--restartable` step and `--allow-setuid` are the user's choice, and would pause the job
 after every freeze.
+
+## Cost
+
+One run each of a Python task on ext4, on a machine with a load of about 100 for 32 cores, so the times are rough.
+
+| | Before | After |
+|---|---|---|
+| A step creates 1,000 files | 0.3 s | 5 to 6 s: one sync of the log for each |
+| Their restore, until the next step | 5 s | 11 s |
+| A step overwrites 3 GiB in place, in writes of 1 MiB | 3 s | 17 s. It was 34 s before the log saved up to 16 MiB ahead of a sequential writer. |
+| Its restore | The file is left | 13 s, and exact |
+| Disk for that | 0.25 GiB of log | 3 GiB of log, and 3 GiB kept |

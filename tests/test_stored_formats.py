@@ -20,6 +20,8 @@ filled it with seed 2 and detached, so the record has a hand-over image, which l
 
 ocean-job.tar.gz holds one of 3 disks, as 36616be froze them in the middle of 3,000 steps of floe-ocean with 5 tasks.
 The job runs the program `ocean` of the cluster's directory.
+
+checkpointed-job.tar.gz holds one of 3 disks. Its last cut is a checkpoint, after which 36616be ran the job "model" on.
 """
 
 import hashlib
@@ -32,13 +34,14 @@ from pathlib import Path
 
 import pytest
 
-from harness import get_program
+from harness import get_program, wait_until
 from harness.workload import run_workload
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 # What floe-ocean --reference of 36616be printed.
 OCEAN_DIGEST = "6db717b1c076dcbe082922c5ce94d72d7d9a7fb5b566d8f25eb52944991e9a3b"
 CLUSTER_IDS = {
+    "checkpointed-job": "0c7852c754a754b1",
     "format-1": "format-fixture",
     "format-2": "89bec3742978e73d",
     "format-3": "f3c3b40daa06e6af",
@@ -83,6 +86,16 @@ def test_frozen_ocean_job_finishes_as_it_would_have_without_the_upgrade(cluster)
     cluster.run("resume", "--accept-program", "ocean")
     cluster.run("wait", "ocean")
     assert f"sha256={OCEAN_DIGEST}" in cluster.run("logs", "ocean").stdout
+
+
+def test_job_that_a_release_without_undo_logs_has_run_past_its_cut_is_paused(cluster):
+    install_fixture(cluster, "checkpointed-job", wiped_nodes=())
+    cluster.power_on()
+    cluster.run("restore", "--paused")
+    cluster.run("resume", "--accept-program", "model", exit_code=None)
+    wait_until(lambda: cluster.get_job("model")["state"] != "running", "the job pauses or fails")
+    job = cluster.get_job("model")
+    assert job["state"] == "paused" and "could not roll back" in job["reason"] and job["untruncated_files"]
 
 
 def test_format_version_2_restores(cluster, tmp_path):

@@ -4,7 +4,7 @@ State: partly fixed
 
 **Cause.** The source's undo logs were complete, but the job of the first restore had logged its changes elsewhere.
 
-**Fix.** Each restore leaves a marker among the source's logs. Any other rollback that finds it names the working directory. The records still repeat.
+**Fix.** Each restore leaves a marker among the source's logs. Any other rollback that finds it names the working directory. The restored job is paused, and the records repeat if the user resumes it.
 
 **Test.** `test_second_restore_of_a_backup_names_the_directory`. `test_second_restore_of_a_backup_has_each_record_once` is a strict expected failure.
 

@@ -12,5 +12,7 @@ node suspends a process that is not connected and has not called it, or whose ma
 **Test.** `test_disconnected_task_of_a_dropped_node_changes_no_file[mapping]`.
 
 **Second fix.** An independent tester (a model) had such a process store after the rollback: a child, or a program that the task had executed. No lease can stop that
-store, so a rollback now names every file of its cut that the job has since mapped for writing, changed or not. Not built: giving the file a new inode, which would
-fence the mapping, but break its hard links and copy all of it. The test is `test_restore_names_a_file_that_a_child_has_mapped_and_not_yet_changed`.
+store, so a rollback now names every file of its cut that the job has since mapped for writing, changed or not.
+
+**Third fix.** The rollback now moves such a file to a new inode, which the old mapping cannot reach. That copies all of it. A file with other hard links, or
+with no room for the copy, keeps its inode and is named. The test is `test_mapping_from_before_a_restore_cannot_change_the_file_unless_that_is_named`.

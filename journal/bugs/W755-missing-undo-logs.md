@@ -14,4 +14,5 @@ once.
 
 **Limit.** If the job had changed no file before the cut, and the log directory and the index are both lost, nothing shows that there were logs.
 
-**Test.** The first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.
+**Test.** `test_job_that_a_release_without_undo_logs_has_run_past_its_cut_is_paused` in tests/test_stored_formats.py.
+The first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.

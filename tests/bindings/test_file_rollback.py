@@ -1,5 +1,6 @@
 """When a cut replaces a task's process, and what a restore does with files that it cannot simply roll back."""
 
+import mmap
 import os
 import subprocess
 from pathlib import Path
@@ -473,15 +474,22 @@ def test_mapped_file_with_no_descriptor_is_rolled_back(cluster, jobs):
     assert int.from_bytes((jobs.directory / "counter").read_bytes(), "little") == step_count
 
 
-def test_restore_names_a_file_that_a_child_has_mapped_and_not_yet_changed(cluster, jobs):
-    """On a dropped machine, that child could store to it after the rollback."""
+@pytest.mark.parametrize("has_second_link", [False, True])
+def test_mapping_from_before_a_restore_cannot_change_the_file_unless_that_is_named(cluster, jobs, has_second_link):
+    """The test's mapping stands for that of a child on a dropped machine."""
     cluster.create(1, checkpoint_interval="off")
-    (jobs.directory / "data").write_text("0")
+    data = jobs.directory / "data"
+    data.write_text("0")
+    if has_second_link:
+        os.link(data, jobs.directory / "link")
     script = "import mmap; file = open('data', 'r+b'); mmap.mmap(file.fileno(), 1)"
     run_after_checkpoint(cluster, jobs, f"run([sys.executable, '-c', {script!r}], check=True)",
                          setup="from subprocess import run")
-    cluster.run("restore")
-    assert finish_job(cluster, jobs)["untruncated_files"] == [str(jobs.directory / "data")]
+    with data.open("r+b") as file, mmap.mmap(file.fileno(), 1) as mapping:
+        cluster.run("restore")
+        named_paths = finish_job(cluster, jobs)["untruncated_files"]
+        mapping[0] = ord("1")
+    assert (named_paths, data.read_text()) == (([str(data)], "1") if has_second_link else ([], "0"))
 
 
 def test_cut_of_a_finished_job_gets_its_records_back(cluster, jobs):

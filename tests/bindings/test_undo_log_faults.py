@@ -28,12 +28,12 @@ def nfs_machines(installation):
         yield machines
 
 
-def append_across_checkpoint(machines, task_count=1):
+def append_across_checkpoint(machines):
     machines.power_on()
-    machines.start_job(task_count)
-    machines.run_commands("echo 1 >> log", task_index=task_count - 1)
+    machines.start_job()
+    machines.run_commands("echo 1 >> log")
     machines.save_checkpoint()
-    machines.run_commands("echo 2 >> log", task_index=task_count - 1)
+    machines.run_commands("echo 2 >> log")
 
 
 def assert_exact(machines, job, expected_files):
@@ -113,9 +113,9 @@ def test_logs_go_to_the_working_directory_while_undo_directory_is_full(machine):
     undo_directory = machine.directory / "undo"
     machine.mount_disk(undo_directory, 8)
     machine.set_undo_directory(undo_directory)
+    (machine.server_directory / "log").write_text("1\n")
     machine.power_on()
     machine.start_job()
-    machine.run_commands("echo 1 >> log")
     machine.save_checkpoint()
     fill_disk(machine.get_machine_path(undo_directory))
     machine.run_commands("echo 2 >> log")
@@ -194,15 +194,16 @@ def test_each_rollback_deletes_a_new_file_of_another_nfs_client(nfs_machines):
 
 
 def test_rollback_finds_logs_that_its_nfs_client_has_cached_as_absent(nfs_machines):
-    (nfs_machines.server_directory / "undo").mkdir()
+    for name in ["undo", "out"]:
+        (nfs_machines.server_directory / name).mkdir()
     nfs_machines.set_undo_directory(nfs_machines.working_directory / "undo")
     nfs_machines.power_on()
     nfs_machines.start_job(2)
     nfs_machines.save_checkpoint()
     nfs_machines.restore_checkpoint()
-    nfs_machines.run_commands("echo 1 >> log", task_index=1)
+    nfs_machines.run_commands("echo 1 >> out/log", task_index=1)
     nfs_machines.restore_checkpoint()
-    assert "log" not in nfs_machines.read_files()
+    assert "out/log" not in nfs_machines.read_files()
 
 
 def test_writes_of_a_node_on_the_file_server_are_undone_by_a_client(installation):
@@ -213,8 +214,12 @@ def test_writes_of_a_node_on_the_file_server_are_undone_by_a_client(installation
         os.mkdir(undo_directory.readlink())
         try:
             machines.set_undo_directory(undo_directory)
-            append_across_checkpoint(machines, task_count=2)
-            machines.run_commands("echo 3 >> log", task_index=0)
+            machines.power_on()
+            machines.start_job(2)
+            machines.run_commands("echo 1 >> log")
+            machines.save_checkpoint()
+            machines.run_commands("echo 2 >> log")
+            machines.run_commands("echo 3 >> log", task_index=1)
             assert_exact(machines, machines.restore_checkpoint(), {"log": "1\n"})
         finally:
             shutil.rmtree(undo_directory.readlink())

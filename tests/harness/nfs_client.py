@@ -26,6 +26,7 @@ class CachingOperations:
     def __init__(self, backing_directory: str) -> None:
         self._backing_directory = backing_directory
         self._entries: dict[str, tuple[Optional[os.stat_result], float]] = {}
+        self._change_times: dict[str, int] = {}
 
     def __call__(self, operation: str, *arguments: Any) -> Any:
         return getattr(self, operation)(*arguments)
@@ -35,10 +36,11 @@ class CachingOperations:
             status = os.lstat(self._backing_directory + path)
         except FileNotFoundError:
             status = None
-        previous = self._entries.get(path, (None, 0))[0]
-        if not is_own_change and not (previous and status and status.st_ctime_ns == previous.st_ctime_ns):
+        change_time = status.st_ctime_ns if status else 0
+        if self._change_times.get(path) != change_time and not is_own_change:
             for child in [child for child in self._entries if os.path.dirname(child) == path]:
                 del self._entries[child]
+        self._change_times[path] = change_time
         self._entries[path] = (status, time.monotonic())
         return status
 

@@ -295,6 +295,27 @@ Result<> FileRestorer::separate_from_links(const DirectoryEntry& present, const 
   if ((present.status.st_nlink <= 1 && !is_read_only) || history_.is_original_file(present.get_identity())) {
     return Ok{};
   }
+  return replace_with_copy(path);
+}
+
+Result<> FileRestorer::detach_from_mappings() {
+  if (!history_.has_flag(kWasMapped) || !S_ISREG(origin_.mode) || !is_restored_) {
+    return Ok{};
+  }
+  const Result<PinnedPath> path = PinnedPath::open_canonical(path_, CreationMode::kOpenExisting);
+  const DirectoryEntry present = open_logged_entry(path_);
+  if (!path || present.status.st_nlink != 1 || context_.referenced_files.contains(present.get_identity()) ||
+      !replace_with_copy(*path)) {
+    return make_error(ErrorCode::kConflict, "a mapping may still change {}", path_);
+  }
+  must_restore_attributes_ = true;
+  return log_change({.previous_size = origin_.size,
+                     .identity = open_logged_entry(path_).get_identity(),
+                     .flags = kHasChangedAttributes});
+}
+
+Result<> FileRestorer::replace_with_copy(const PinnedPath& path) const {
+  FLOE_RETURN_IF_ERROR(context_.fence());
   const Result<std::string> copy_path = preserve_bytes(path_);
   FLOE_RETURN_IF_ERROR(copy_path);
   const std::filesystem::path pinned_copy_path =

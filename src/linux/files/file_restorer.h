@@ -64,6 +64,9 @@ class FileRestorer {
   /// Requires `retain_referenced_file`. Fails with kConflict if the path must be named: it is left as it is, it lacks
   /// its attributes, or the replaced bytes may be another program's and are kept in PATH.floe-N.
   Result<> restore_entry();
+  /// Moves a restored file that the job has mapped to a new inode. No lease fences a store to a mapping, so a process
+  /// of a dropped machine could still change the old one. Fails with kConflict if the file keeps its inode.
+  Result<> detach_from_mappings();
   /// Gives a restored path its original owner, mode and time, if the job may have changed them. Fails with kConflict.
   Result<> restore_attributes();
 
@@ -82,6 +85,7 @@ class FileRestorer {
   Result<> create_entry();
   Result<> restore_referenced_file(ReferencedFile& file);
   Result<> restore_contents(const DirectoryEntry& present);
+  Result<> replace_with_copy(const PinnedPath& path) const;
   Result<> separate_from_links(const DirectoryEntry& present, const PinnedPath& path, bool is_read_only) const;
 
   const std::string& path_;

@@ -166,12 +166,6 @@ Result<FileRollbackResult> restore_histories(FileHistories histories, const std:
                           .must_log_changes = rollback.must_log_changes};
   Result<RestoredPaths> paths = restore_logged_paths(histories, context, rollback.is_listing_only);
   FLOE_RETURN_IF_ERROR(paths);
-  // No lease fences a store to a mapping, so a process of a dropped machine may still change the restored file.
-  for (const auto& [path, history] : histories) {
-    if (history.has_flag(kWasMapped) && S_ISREG(history.get_origin().mode)) {
-      paths->named_paths.insert(path);
-    }
-  }
   result.named_paths.assign(paths->named_paths.begin(), paths->named_paths.end());
   result.inexact_paths.assign(paths->inexact_paths.begin(), paths->inexact_paths.end());
   result.kept_directories.assign(context.kept_directories.begin(), context.kept_directories.end());

@@ -151,7 +151,9 @@ Result<std::string> preserve_job_bytes(const std::vector<fs::path>& log_director
     preservation.directory = get_sibling_directory(log_directory, kKeptDirectoryPrefix);
     const Result<std::string> result = preserve_bytes(path, preservation);
     if (result) {
-      return preservation.directory.native();
+      std::error_code error;
+      const fs::path canonical_path = fs::canonical(preservation.directory, error);
+      return (error ? preservation.directory : canonical_path).native();
     }
     first_error = first_error.value_or(result.error());
   }

@@ -273,6 +273,7 @@ class RollbackPlan {
     }
     for (FileRestorer& restorer : restorers_ | std::views::reverse) {
       if (!is_below_file(restorer)) {
+        FLOE_RETURN_IF_ERROR(name_conflict(restorer.detach_from_mappings(), restorer));
         FLOE_RETURN_IF_ERROR(restorer.get_origin().mode == 0 ? restore_entry(restorer)
                                                              : name_conflict(restorer.restore_attributes(), restorer));
       }

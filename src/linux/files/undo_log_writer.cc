@@ -22,6 +22,10 @@ namespace fs = std::filesystem;
 
 /// A log measures the job's other logs each time that it has grown by this many bytes.
 constexpr uint64_t kLogMeasurementInterval = 32 << 20;
+/// Once a process has overwritten the first of these sizes of a file, and goes on in sequence, each sync of its log
+/// also covers a quarter as many bytes ahead of it, up to the second.
+constexpr uint64_t kMinSequentialSize = 4 << 20;
+constexpr uint64_t kMaxSaveAheadSize = 16 << 20;
 /// Bounds the files that a log retains for one path, which the job's tasks may replace in turns.
 constexpr uint32_t kMaxSharedFileCount = 16;
 /// Each decides whether a rollback changes or names a path, so it is durable before the first change that sets it.
@@ -308,6 +312,11 @@ Result<> UndoLogWriter::record_destroyed_bytes(FileState& file, const FileChange
              !(!is_large && add_reference())) {
     FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kUnsaved, change.path, change.offset));
     file.unsaved_offset = change.offset;
+  } else if (const uint64_t saved_size = file.saved_offsets.size() * kUndoBlockSize;
+             change.read_new_bytes && saved_size >= kMinSequentialSize && end_offset < file.original_size &&
+             file.saved_offsets.contains(change.offset - change.offset % kUndoBlockSize - kUndoBlockSize)) {
+    std::ignore = save_blocks(change.path, file, end_offset,
+                              std::min(end_offset + std::min(saved_size / 4, kMaxSaveAheadSize), file.original_size));
   }
   if (change.identity != 0 && change.identity != file.identity) {
     FLOE_RETURN_IF_ERROR(append_record(UndoRecordKind::kIdentity, change.path, change.identity));
