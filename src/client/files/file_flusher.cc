@@ -185,8 +185,9 @@ FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::st
   visit_c_streams([&](FILE* stream) { has_stream |= ::fileno_unlocked(stream) == descriptor; });
   const bool may_be_unit = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 && has_fortran_runtime();
   const bool may_be_gzip_stream = read_first_bytes(file).empty() && is_symbol_imported("gzopen", "/libz");
-  return has_stream || may_be_unit || may_be_gzip_stream || has_library_format(path, file) || has_unknown_library() ||
-                 has_unknown_descriptor_runtime()
+  const bool may_have_library =
+      !is_inherited_descriptor(descriptor) && (may_be_unit || may_be_gzip_stream || has_unknown_library());
+  return has_stream || may_have_library || has_library_format(path, file) || has_unknown_descriptor_runtime()
              ? Certainty::kUnflushed
              : Certainty::kPresumed;
 }

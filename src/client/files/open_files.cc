@@ -6,14 +6,31 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "client/interception/import_table.h"
 
 namespace floe {
 namespace {
 
 constexpr off_t kSampleSize = 512;
+
+/// Returns 0 if it is not open.
+ino_t read_inode(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 ? status.st_ino : 0;
+}
+
+/// By descriptor, when libfloe is loaded. A shell's redirections use low numbers.
+const std::array<ino_t, 16> initial_inodes = []() noexcept {
+  std::array<ino_t, 16> inodes{};
+  for (int descriptor = STDERR_FILENO + 1; descriptor < std::ssize(inodes); ++descriptor) {
+    inodes[descriptor] = read_inode(descriptor);
+  }
+  return inodes;
+}();
 
 /// `kind` is a part of the line that describes the lock in /proc/ID/fdinfo.
 bool has_record_lock(const OpenFile& file, std::string_view kind) {
@@ -77,6 +94,11 @@ std::vector<std::filesystem::path> list_child_directories(const std::filesystem:
     }
   }
   return directories;
+}
+
+bool is_inherited_descriptor(int descriptor) {
+  return descriptor < std::ssize(initial_inodes) && initial_inodes[descriptor] == read_inode(descriptor) &&
+         is_symbol_imported("libfloe.so", "/libfloe");
 }
 
 bool has_write_lock(const OpenFile& file) { return has_record_lock(file, "WRITE"); }

@@ -21,6 +21,9 @@ OpenFileMap list_regular_files(const std::filesystem::path& directory);
 /// Returns the /proc directories of its children.
 std::vector<std::filesystem::path> list_child_directories(const std::filesystem::path& directory);
 
+/// Whether the program links libfloe, and had the file open as `descriptor` before `main`, as after `exec 7>>log`.
+bool is_inherited_descriptor(int descriptor);
+
 /// Whether this process has locked the file for writing with `fcntl`.
 bool has_write_lock(const OpenFile& file);
 
