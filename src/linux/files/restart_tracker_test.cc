@@ -38,7 +38,7 @@ struct TestJob {
   std::string read_all_bytes() const {
     std::string bytes;
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory.get_path())) {
-      if (entry.is_regular_file() && entry.path().native().find(".floe-undo-") == std::string::npos) {
+      if (entry.is_regular_file() && entry.path().native().find("/.floe-undo-") == std::string::npos) {
         bytes += read_file(entry.path());
       }
     }
