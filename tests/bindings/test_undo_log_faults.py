@@ -290,3 +290,40 @@ def test_random_programs_keep_every_byte_and_run_on_only_with_the_files_of_the_c
         while job["state"] == "paused":
             machine.run("resume", "--accept-program", "job")
             job = machine.wait_for_rollback()
+
+
+@pytest.mark.xfail(reason="W900: only the index shows that a job's first change was logged", raises=AssertionError,
+                   strict=True)
+def test_loss_of_the_logs_and_the_index_is_noticed_if_the_cut_precedes_the_first_change(machine):
+    machine.power_on()
+    machine.start_job()
+    machine.save_checkpoint()
+    machine.run_commands("echo 1 >> log")
+    LOG_LOSSES["both_directories"](machine)
+    assert machine.restore_checkpoint()["state"] == "paused"
+
+
+@pytest.mark.xfail(reason="L901: an ended job's files are examined only during the restore", raises=AssertionError,
+                   strict=True)
+def test_files_of_an_ended_job_are_restored_or_named_if_they_are_mounted_after_the_restore(machine):
+    machine.mount_disk(machine.working_directory)
+    machine.power_on()
+    machine.start_job()
+    running_cut = machine.save_checkpoint()
+    machine.run("pin", running_cut)
+    machine.run_commands("echo 1 > result")
+    machine.run("cancel", "job")
+    machine.forget_later_commands()
+    machine.save_checkpoint()
+    machine.cut_power()
+    shutil.copytree(machine.get_directory(0), machine.directory / "before_restore", ignore=lambda *_: ["socket"])
+    machine.power_on()
+    machine.run("restore", "--cut", running_cut)
+    machine.wait_for_rollback()
+    machine.cut_power()  # With the earlier disk, it is as if that restore had not committed.
+    shutil.rmtree(machine.get_directory(0))
+    (machine.directory / "before_restore").rename(machine.get_directory(0))
+    machine.unmount_disk(machine.working_directory)
+    machine.power_on()
+    machine.mount_disk(machine.working_directory)
+    assert machine.read_files() == {"result": "1\n"} or machine.get_job()["untruncated_files"]
