@@ -93,13 +93,14 @@ void add_health(wire::VerifyManifestsReplyT& reply, const Result<StripeHealth>& 
 }  // namespace
 
 CutAgent::CutAgent(wire::Router& router, const Replica& replica, Participant& participant, const Disk& disk,
-                   FileSyncAgent& files)
+                   FileSyncAgent& files, Duration deadline)
     : messenger_(router, participant.get_generation()),
       clock_(router.get_clock()),
       replica_(replica),
       participant_(participant),
       disk_(disk),
-      files_(files) {
+      files_(files),
+      deadline_(deadline) {
   messenger_.serve<wire::CheckOwnershipRequestT>(
       [this](NodeId /*leader*/, auto /*request*/) { return check_ownership(); });
   messenger_.serve<wire::CaptureRequestT>(
@@ -328,6 +329,17 @@ Future<> CutAgent::restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent>
   co_return Ok{};
 }
 
+Future<> CutAgent::yield_to_freeze() {
+  if (!pause_time_ || clock_.now() - *pause_time_ > deadline_) {
+    pause_time_ = clock_.now();
+  }
+  const TimePoint end_time = *pause_time_ + deadline_ / 4;
+  while (is_freeze_awaiting_jobs(participant_.get_directive()) && clock_.now() < end_time) {
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+  co_return Ok{};
+}
+
 Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManifestsRequestT request) {
   wire::VerifyManifestsReplyT reply;
   reply.redundancy = std::numeric_limits<int>::max();
@@ -352,8 +364,8 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
   std::deque<Future<StripeHealth>> checks;
   for (size_t next = 0; next < stripes.size() || !checks.empty();) {
     if (next < stripes.size() && checks.size() < kMaxConcurrentVerifyCount) {
-      while (request.yields_to_freeze && is_freeze_awaiting_jobs(participant_.get_directive())) {
-        co_await sleep_for(clock_, kRetryDelay);
+      if (request.yields_to_freeze && is_freeze_awaiting_jobs(participant_.get_directive())) {
+        co_await yield_to_freeze();
       }
       const wire::Location& stripe = stripes[next++];
       checks.push_back(request.is_index_only ? store.check_stripe_presence(stripe, present_nodes)

@@ -11,7 +11,7 @@ namespace floe {
 class CutAgent : public AsyncScope {
  public:
   CutAgent(wire::Router& router, const Replica& replica, Participant& participant, const Disk& disk,
-           FileSyncAgent& files);
+           FileSyncAgent& files, Duration deadline);
 
  private:
   /// What a capture has taken of one group, besides its pages.
@@ -39,6 +39,8 @@ class CutAgent : public AsyncScope {
   Future<> load_manifests(wire::LoadManifestsRequestT request);
   Future<> restore_pages(NodeId saved_by, std::vector<wire::OwnedExtent> owned,
                          std::vector<wire::DirectoryExtent> directory);
+  /// Waits while a freeze waits for the jobs, for at most a quarter of `deadline_`, since a step may await the caller.
+  Future<> yield_to_freeze();
   Future<wire::VerifyManifestsReplyT> verify_manifests(wire::VerifyManifestsRequestT request);
 
   wire::Messenger messenger_;
@@ -47,6 +49,10 @@ class CutAgent : public AsyncScope {
   Participant& participant_;
   const Disk& disk_;
   FileSyncAgent& files_;
+  /// The configured time of a freeze.
+  Duration deadline_;
+  /// When a verification first paused for the present freeze.
+  std::optional<TimePoint> pause_time_;
   uint64_t capture_count_ = 0;
   std::optional<Flush> flush_;
 };

@@ -184,7 +184,7 @@ class Node::Components : public AsyncScope {
         : participant(node.environment_, node.options_, node.router_, node.clients_, node.storage_, node.stripe_cache_,
                       node.replica_, [&node](const std::string& group) { return node.request_checkpoint(group); }),
           files(node.environment_.clock, node.environment_.task_files),
-          cuts(node.router_, node.replica_, participant, node.environment_.disk, files),
+          cuts(node.router_, node.replica_, participant, node.environment_.disk, files, node.options_.deadline),
           maintenance(node.router_, participant, files),
           rebuilder(node.router_, node.replica_, participant),
           manifests(node.options_, node.router_, node.replica_, participant, node.environment_.task_files),

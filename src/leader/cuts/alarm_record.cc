@@ -37,8 +37,4 @@ std::optional<TimePoint> find_alarm_deadline(const ClusterRecord& record) {
   return TimePoint(Duration(record.cut_deadline.nanoseconds()));
 }
 
-bool has_partial_freeze(const ClusterRecord& record) {
-  return record.is_alarmed && !record.omitted_groups.empty() && get_newest_cut(record) == record.last_cut_id;
-}
-
 }  // namespace floe

@@ -17,7 +17,5 @@ Future<> record_inherited_deadline(const LeaderContext& context);
 
 /// The deadline by the clock of the leader of `record`, if that leader has recorded one.
 std::optional<TimePoint> find_alarm_deadline(const ClusterRecord& record);
-/// Whether the alarm has committed a cut without `record.omitted_groups`, and no attempt has admitted writes since.
-bool has_partial_freeze(const ClusterRecord& record);
 
 }  // namespace floe

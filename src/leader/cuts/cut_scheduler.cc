@@ -87,12 +87,9 @@ bool overrides_outage(const LeaderContext& context, ThawCause cause) {
 }
 
 CutScheduler::CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer)
-    : context_(context),
-      stops_(stops),
-      store_(store),
-      reclaimer_(reclaimer),
-      exports_(context, stops, store,
-               [this](bool yields_to_freeze) { return wait_until_image_allowed(yields_to_freeze); }) {}
+    : context_(context), stops_(stops), store_(store), reclaimer_(reclaimer), exports_(context, stops, store, [this] {
+        return wait_until_image_allowed();
+      }) {}
 
 Future<> CutScheduler::run() {
   run_in_background("resuming the alarm", resume_inherited_alarm());
@@ -560,12 +557,12 @@ Future<> CutScheduler::thaw(ThawCause cause, wire::RequestTicket ticket) {
   co_return Ok{};
 }
 
-Future<> CutScheduler::wait_until_image_allowed(bool yields_to_freeze) {
+Future<> CutScheduler::wait_until_image_allowed() {
   while (is_freezing()) {
     if (stops_.get_freeze_state() == FreezeState::kAlarmRetrying && !is_drop_expected(context_)) {
       co_await check_none_lost(context_, list_needed_nodes(context_));  // The retries would never end.
     }
-    if (!yields_to_freeze && attempt_ && attempt_->is_awaiting_jobs() && !stops_.is_frozen()) {
+    if (attempt_ && attempt_->is_awaiting_jobs() && !stops_.is_frozen()) {
       co_return Ok{};
     }
     co_await when_any(stops_.wait_for_change(), sleep_for(context_.clock, kRetryDelay));

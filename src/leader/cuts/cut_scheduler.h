@@ -19,7 +19,7 @@ bool overrides_outage(const LeaderContext& context, ThawCause cause);
 ///
 /// Checkpoints run one at a time, and so do export images. A freeze abandons both, and a second freeze joins the first.
 /// A checkpoint is satisfied by any cut that began after it was requested. An image is saved also while a cut waits for
-/// step boundaries, since a step may be waiting for the image. A freeze admits only the images that tasks request.
+/// step boundaries, since a step may be waiting for the image.
 class CutScheduler : public AsyncScope {
  public:
   CutScheduler(const LeaderContext& context, StopController& stops, Store& store, Reclaimer& reclaimer);
@@ -102,8 +102,8 @@ class CutScheduler : public AsyncScope {
   Future<wire::CutReplyT> report_committed_freeze();
   bool is_alarmed() const { return is_alarm_state(stops_.get_freeze_state()); }
   bool is_saving_cut() const { return attempt_ != nullptr || is_freezing(); }
-  /// Completes once no freeze runs or, unless `yields_to_freeze`, the freeze waits for a job that can still write.
-  Future<> wait_until_image_allowed(bool yields_to_freeze);
+  /// Completes once no freeze runs, or the freeze waits for a job that can still write.
+  Future<> wait_until_image_allowed();
   Future<> wait_for_freeze_to_end();
   bool is_committing() const { return attempt_ && attempt_->has_begun_commit(); }
 

@@ -51,6 +51,7 @@ Future<> DiscardTimer::watch_reports() {
     alarm_time_ = context_.monitor.is_alarmed() ? std::min(alarm_time_, context_.clock.now()) : TimePoint::max();
     if (step_time_ == 0s || context_.monitor.select_unreachable(list_participants(context_.get_record())).empty()) {
       step_time_ = std::max(predict_boundary_wait(context_), step_time_ - step_time_ / 256);
+      flush_time_ = std::max(predict_flush_time(context_), flush_time_ - flush_time_ / 256);
     }
   }
 }
@@ -62,9 +63,13 @@ bool DiscardTimer::is_discard_due(const std::vector<NodeId>& nodes) const {
     return false;
   }
   Duration freeze_time = predict_present_flush_time(context_);
-  if (subtract_nodes(nodes, list_lost_nodes(context_)).empty() &&
-      do_other_groups_run_jobs(context_.get_record(), nodes)) {
-    freeze_time = (freeze_time + step_time_) / 4 * 5;  // The freeze keeps a fifth of its time as a margin.
+  const ClusterRecord& record = context_.get_record();
+  const bool are_jobs_stalled =
+      predict_boundary_wait(context_) > step_time_ / 2 * 3 + 1s ||
+      (subtract_nodes(nodes, list_lost_nodes(context_)).empty() && subtract_nodes(nodes, record.homes) != nodes);
+  if (are_jobs_stalled && do_other_groups_run_jobs(record, nodes)) {
+    // The freeze keeps a fifth of its time as a margin.
+    freeze_time = (std::max(freeze_time, flush_time_) + step_time_) / 4 * 5;
   }
   // The drop also waits for the killed tasks to exit, which nothing predicts.
   const Duration margin = std::max<Duration>(*deadline - alarm_time_, 0s) / 10;

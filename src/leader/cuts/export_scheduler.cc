@@ -2,6 +2,8 @@
 
 #include "base/probe.h"
 #include "coherence/region_map.h"
+#include "control/timing.h"
+#include "leader/cuts/alarm_record.h"
 #include "leader/cuts/export_leases.h"
 #include "leader/membership/drop_policy.h"
 
@@ -25,6 +27,18 @@ Future<> ExportScheduler::wait_for_images() {
   co_return Ok{};
 }
 
+Future<> ExportScheduler::yield_to_freeze() {
+  const TimePoint now = context_.clock.now();
+  const TimePoint deadline = find_alarm_deadline(context_.get_record()).value_or(now + context_.options.deadline);
+  const Duration spare_time = (deadline - now) / 4 * 3 - predict_freeze_time(context_, PageCounts());
+  const TimePoint end_time = now + std::min<Duration>(2 * predict_boundary_wait(context_) + 1s, spare_time);
+  while (awaits_cut(stops_.get_freeze_state()) && !stops_.is_frozen() &&
+         (context_.clock.now() < end_time || !has_tasks(context_) || stops_.are_writes_stopped())) {
+    co_await sleep_for(context_.clock, kRetryDelay);
+  }
+  co_return Ok{};
+}
+
 Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire::LeaseExportRequestT request) {
   wire::ExportLeaseT lease;
   lease.id = request.lease_id;
@@ -34,10 +48,11 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
     AsyncMutex::Lock lock = co_await image_mutex_.lock();
     if (request.yields_to_freeze && awaits_cut(stops_.get_freeze_state())) {
       lock.reset();  // The freeze may be waiting for a step that needs another image.
-      co_await wait_until_allowed_(true);
+      co_await yield_to_freeze();
+      request.yields_to_freeze = false;
       continue;
     }
-    co_await wait_until_allowed_(request.yields_to_freeze);
+    co_await wait_until_allowed_();
     if (context_.get_record().mode == wire::Mode::kFrozen) {
       break;
     }
@@ -66,10 +81,9 @@ Future<wire::LeaseExportReplyT> ExportScheduler::lease_export(NodeId node, wire:
 
   const wire::StoredCutT cut = co_await select_exported_part(*this, context_, store_, request);
   AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
-  // Its reads would take links and disks from the freeze. An alarm that has failed admits them, since it may never end.
-  while (request.yields_to_freeze && is_alarm_state(stops_.get_freeze_state()) && !stops_.is_frozen()) {
+  if (request.yields_to_freeze && is_alarm_state(stops_.get_freeze_state())) {
     client_lock.reset();
-    co_await stops_.wait_for_change();
+    co_await yield_to_freeze();  // Its reads would take links and disks from the freeze.
     client_lock = co_await context_.writer.lock_client_queue();
   }
   // A compaction may have given the cut a new root meanwhile.

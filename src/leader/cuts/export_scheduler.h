@@ -8,9 +8,9 @@ namespace floe {
 /// Gives each export a root to read: that of a cut, or that of a new image of its region. It saves one image at a time.
 class ExportScheduler : public AsyncScope {
  public:
-  /// `wait_until_allowed` completes once no freeze needs the stop point or, if its argument is true, once none runs.
+  /// `wait_until_allowed` completes once no freeze needs the stop point.
   ExportScheduler(const LeaderContext& context, StopController& stops, Store& store,
-                  Function<Future<>(bool)> wait_until_allowed)
+                  Function<Future<>()> wait_until_allowed)
       : context_(context), stops_(stops), store_(store), wait_until_allowed_(std::move(wait_until_allowed)) {}
 
   Future<wire::LeaseExportReplyT> lease_export(NodeId node, wire::LeaseExportRequestT request);
@@ -28,6 +28,9 @@ class ExportScheduler : public AsyncScope {
     std::vector<NodeId> missing_nodes;
   };
 
+  /// Waits while a freeze with running writes lasts. A step may be waiting for the caller, so it ends once the jobs are
+  /// overdue, or once the freeze has no more time to spare.
+  Future<> yield_to_freeze();
   /// Requires the lock of `image_mutex_`.
   Future<ImageOutcome> try_save_image(PageRun range, wire::ExportLeaseT lease);
   /// Completes once each of `nodes` answers or has been dropped, and fails once one is lost.
@@ -36,7 +39,7 @@ class ExportScheduler : public AsyncScope {
   const LeaderContext& context_;
   StopController& stops_;
   Store& store_;
-  Function<Future<>(bool)> wait_until_allowed_;
+  Function<Future<>()> wait_until_allowed_;
   std::shared_ptr<CutAttempt> image_attempt_;
   AsyncMutex image_mutex_;
 };

@@ -3,7 +3,6 @@
 #include "base/probe.h"
 #include "control/job_locations.h"
 #include "control/timing.h"
-#include "leader/cuts/alarm_record.h"
 #include "leader/cuts/export_leases.h"
 #include "leader/disks/disk_health.h"
 #include "store/placement.h"
@@ -30,11 +29,14 @@ bool can_readmit(const LeaderContext& context, NodeId node) {
          depends_on_node(*record.placement, node);
 }
 
-/// Whether one of `groups` has state that neither its last cut nor a partial freeze of this alarm holds.
+/// Whether one of `groups` has state that neither its last cut nor a partial freeze of this alarm holds. The jobs
+/// stay held after that freeze, but a later attempt may admit a plain client's write.
 bool needs_freeze(const ClusterRecord& record, const GroupScope& groups) {
   return std::ranges::any_of(groups, [&](const std::string& group) {
-    return has_unsaved_state(record, group) &&
-           (!has_partial_freeze(record) || std::ranges::count(record.omitted_groups, group) > 0);
+    const bool is_in_partial_freeze =
+        !record.omitted_groups.empty() && std::ranges::count(record.omitted_groups, group) == 0;
+    return is_in_partial_freeze ? is_after_base_cut(record, group, get_group(record, group).plain_write_epoch)
+                                : has_unsaved_state(record, group);
   });
 }
 
