@@ -5,6 +5,17 @@
 namespace floe::sim {
 namespace {
 
+Future<wire::StepResult> export_and_verify(SimulatedProcess& /*process*/, SimulatedCluster& cluster, Clock& clock) {
+  co_await sleep_for(clock, 2s);
+  const Connection connection = cluster.connect(kNode2);
+  const wire::OpenExportRequestT request{.region = "shared", .yields_to_freeze = true};
+  co_await cluster.call<wire::OpenExportReplyT>(connection, request);
+  const wire::VerifyRequestT verification;
+  co_await cluster.call<wire::VerifyReplyT>(connection, verification);
+  cluster.close(connection);
+  co_return wire::StepResult::kNext;
+}
+
 class AlarmPriorityTest : public ScriptedCluster {
  protected:
   Future<wire::CutReplyT> raise_alarm(Duration timeout) {
@@ -134,6 +145,21 @@ TEST_F(AlarmPriorityTest, ExportOfACutWaitsForTheAlarm) {
   EXPECT_FALSE(image.is_ready());
   expect_completed(std::move(freeze));
   wait_for(std::move(image));
+}
+
+// W712.
+TEST_F(AlarmPriorityTest, StepMayWaitForTheExportAndTheVerificationOfAnotherProcess) {
+  step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return export_and_verify(process, *cluster, machine.clock);
+  };
+  start_cluster();
+  store_pages(kNode2, {first_page, 64}, 1);
+  expect_completed(start_cut());
+  run_job({kNode1});
+  run_for(7s);
+  const wire::CutReplyT reply = wait_for(raise_alarm(30s));
+  EXPECT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
 }
 
 // W712.

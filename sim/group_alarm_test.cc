@@ -7,10 +7,11 @@ namespace {
 constexpr uint64_t kOldValue = 1;
 constexpr uint64_t kNewValue = 2;
 
-Future<wire::StepResult> load_and_sleep(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page) {
+Future<wire::StepResult> load_and_sleep(SimulatedProcess& process, SimulatedMachine& machine, PageIndex page,
+                                        Duration duration) {
   const ClientThread thread{process.get_client(), 1};
   co_await machine.mapping.load(thread, page * kPageSize);
-  co_return co_await sleep_through_step(machine, 40s);
+  co_return co_await sleep_through_step(machine, duration);
 }
 
 /// The victim writes to `victim_group`, and kNode1 to "ocean".
@@ -220,7 +221,7 @@ TEST_F(GroupAlarmTest, NothingIsDiscardedOnceTheMainsIsBack) {
 TEST_F(GroupAlarmTest, JobThatStallsOnALostNodeHasTimeForItsStep) {
   uint64_t page_index = 0;
   step = [&](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
-    return load_and_sleep(process, machine, first_pages.at("ocean") + page_index);
+    return load_and_sleep(process, machine, first_pages.at("ocean") + page_index, 40s);
   };
   does_victim_own_saved_page = true;
   start_groups(kNode4);
@@ -234,6 +235,66 @@ TEST_F(GroupAlarmTest, JobThatStallsOnALostNodeHasTimeForItsStep) {
   EXPECT_EQ(reply.unsaved_groups, std::vector{victim_group}) << reply.reason;
   EXPECT_TRUE(reply.interrupted_jobs.empty());
   EXPECT_GT(reply.seconds, 150);
+}
+
+// L726. The node is not lost by the last moment of this alarm.
+TEST_F(GroupAlarmTest, JobThatStallsOnASilentNodeHasTimeForItsStep) {
+  uint64_t page_index = 0;
+  step = [&](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return load_and_sleep(process, machine, first_pages.at("ocean") + page_index, 6s);
+  };
+  does_victim_own_saved_page = true;
+  start_groups(kNode4);
+  run_job_in_group("ocean", kNode1);
+  run_for(16s);
+  store_word(kNode4, victim_group, kNewValue);
+  cluster->cut_power(kNode4);
+  page_index = 1;
+  run_for(2s);
+  const wire::CutReplyT reply = wait_for(start_freeze(30s));
+  EXPECT_EQ(reply.unsaved_groups, std::vector{victim_group}) << reply.reason;
+  EXPECT_TRUE(reply.interrupted_jobs.empty());
+}
+
+// L726.
+TEST_F(GroupAlarmTest, LongStepOfAnotherGroupDoesNotDiscardTheWritesOfALaptop) {
+  battery_nodes = {kNode4};
+  options.node.page_return_period = 5s;
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine, 65s);
+  };
+  start_groups(kNode4);
+  run_job_in_group("ocean", kNode1);
+  run_for(66s);
+  store_word(kNode4, victim_group, kNewValue);
+  cluster->pause(kNode4);
+  start_freeze().detach();
+  run_for(75s);
+  cluster->resume(kNode4);
+  run_for(5s);
+  expect_all_saved(start_freeze());
+}
+
+// L726.
+TEST_F(GroupAlarmTest, NextLeaderDiscardsNothingAfterAPartialFreeze) {
+  options.node_count = 6;
+  const NodeId laptop{5};
+  battery_nodes = {laptop};
+  options.node.page_return_period = 5s;
+  step = [](SimulatedProcess& /*process*/, SimulatedTask& /*task*/, SimulatedMachine& machine) {
+    return sleep_through_step(machine, 100ms);
+  };
+  start_groups(laptop);
+  run_job_in_group("ocean", kNode1);
+  store_word(laptop, victim_group, kNewValue);
+  cluster->pause(laptop);
+  start_freeze(30s).detach();
+  run_for(22s);
+  cluster->cut_power(kNode0);
+  run_for(25s);
+  cluster->resume(laptop);
+  run_for(10s);
+  expect_all_saved(start_freeze());
 }
 
 // H741.

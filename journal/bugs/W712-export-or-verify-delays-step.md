@@ -8,7 +8,8 @@ State: fixed
   a freeze admitted every image while it waited for a step, although an image holds frames that the step needs.
 - **Fix:** The nodes pause an operator's verification while a freeze waits for the jobs. A freeze admits an image only if a process of a task has requested it, which
   `FLOE_JOB_ID` shows. Any other export waits, and then uses the freeze's cut. An export of an earlier cut does not begin during an alarm either, unless that has failed: in the simulator, a burst of them filled two slow links and failed an alarm of 5 s.
-- **Rejected:** Pausing every verification: a restore and a drop verify cuts, and the freeze may depend on them. Admitting an image once the step is overdue: a long step that
-  begins with a snapshot would take twice its time.
-- **Cost:** Those commands stall until the freeze has ended. An export that is already reading a cut continues.
-- **Tests:** `ExportOfNoTaskWaitsForTheFreeze`, `ExportOfACutWaitsForTheAlarm` and `VerificationPausesWhileTheFreezeWaitsForAStep` in sim/alarm_priority_test.cc.
+- **What failed:** At first these waits had no bound. Another tester (a model) showed steps that wait for a plain client's snapshot, for `env -i floe export` or for `floe verify`, and the freeze interrupted them.
+  An export now waits for at most twice the predicted step, and only while the freeze has time to spare. A verification waits for at most a quarter of the deadline.
+- **Rejected:** Pausing every verification: a restore and a drop verify cuts, and the freeze may depend on them.
+- **Cost:** A step that waits for such a command is delayed by that bound. After it, the command competes with the step again. An export that is already reading a cut continues.
+- **Tests:** `StepMayWaitForTheExportAndTheVerificationOfAnotherProcess`, `ExportOfNoTaskWaitsForTheFreeze`, `ExportOfACutWaitsForTheAlarm` and `VerificationPausesWhileTheFreezeWaitsForAStep` in sim/alarm_priority_test.cc.
