@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinBackoff = 5ms;
 constexpr Duration kMaxBackoff = 500ms;
+/// A handshake that times out has loaded a congested path or an overloaded peer, unlike a failed TCP connection.
+constexpr Duration kMinTimeoutBackoff = 2s;
+constexpr Duration kMaxTimeoutBackoff = 8s;
 /// A peer that cannot be reached is usually dead, and each attempt costs the relay a TLS handshake.
 constexpr Duration kMinRelayBackoff = 2s;
 constexpr Duration kMaxRelayBackoff = 16s;
@@ -66,15 +69,18 @@ void Link::keep_open() {
   dial_if_needed();
 }
 
-void Link::disconnect() {
-  is_kept_open_ = false;
-  is_connected_ = false;
+void Link::cancel_dials() {
   dial_.reset();
   dial_by_route_.clear();
   relay_time_.reset();
   tried_relays_.clear();
   backoff_timer_.cancel();
   backoff_ = {};
+}
+
+void Link::disconnect() {
+  is_kept_open_ = is_connected_ = is_stalled_ = false;
+  cancel_dials();
   run_on_channel([this] { channel_->discard_packets(); });
 }
 
@@ -99,7 +105,8 @@ void Link::detach_if_at_other_address() {
   if (peer_.incarnation == latest_connection_.peer_incarnation) {
     peer_.incarnation = 0;  // PeerAdmission would accept its next connection.
   }
-  if (std::exchange(is_connected_, false)) {
+  if (is_connected_ || is_stalled_) {
+    is_connected_ = is_stalled_ = false;
     dial_.reset();
     dial_by_route_.clear();
     run_on_channel([this] { channel_->detach(); });
@@ -131,6 +138,7 @@ bool Link::adopt(EstablishedConnection established) {
   connected_address_ = established.peer_address;
   peer_.incarnation = candidate.peer_incarnation;
   is_connected_ = true;
+  is_stalled_ = false;
   backoff_timer_.cancel();
   // An accepted connection may be relayed too, and only a direct dial of this node clears `peer_.relay`.
   if (!established.is_dialed && peer_.relay != NodeId::kNone) {
@@ -152,10 +160,13 @@ void Link::handle_demand(bool needs_connection) {
 }
 
 void Link::handle_connection_loss(uint64_t connection_number, Error error) {
-  if (!is_connected_ || connection_number != latest_connection_.number) {
+  if (connection_number != latest_connection_.number) {
     return;
   }
-  is_connected_ = false;
+  is_stalled_ = false;
+  if (!std::exchange(is_connected_, false)) {
+    return;
+  }
   if (latest_connection_.is_relayed) {
     tried_relays_ = {peer_.relay};  // It may be the cause.
   }
@@ -163,6 +174,25 @@ void Link::handle_connection_loss(uint64_t connection_number, Error error) {
   backoff_ = error.code == ErrorCode::kInvalidArgument ? kMaxBackoff : Duration{};
   record_failure(error);
   start_backoff();
+}
+
+void Link::handle_connection_stall(uint64_t connection_number, Error error) {
+  if (is_connected_ && connection_number == latest_connection_.number) {
+    handle_connection_loss(connection_number, std::move(error));
+    is_stalled_ = true;
+  }
+}
+
+void Link::handle_connection_recovery(uint64_t connection_number) {
+  if (connection_number != latest_connection_.number || !std::exchange(is_stalled_, false)) {
+    return;
+  }
+  is_connected_ = true;
+  cancel_dials();
+  peer_.last_error.clear();
+  if (latest_connection_.is_relayed) {
+    backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
+  }
 }
 
 void Link::dial_if_needed() {
@@ -188,7 +218,8 @@ void Link::watch_dial() {
     if (!dial_) {
       return;
     }
-    if (!is_connected_ && has_demand_ && (!dial_->has_started_tls() || dial_->has_completed_tls())) {
+    if (!is_connected_ && has_demand_ && !dial_->is_waiting_for_slot() &&
+        (!dial_->has_started_tls() || dial_->has_completed_tls())) {
       dial_relay_if_due();
     }
     watch_dial();
@@ -254,6 +285,7 @@ void Link::handle_relay_result(RelayRoute route, Result<EstablishedConnection> r
 }
 
 void Link::handle_dial_result(Result<EstablishedConnection> result) {
+  const bool has_handshake_timed_out = result.has_error(ErrorCode::kTimeout) && dial_->has_started_tls();
   dial_.reset();
   if (result) {
     const bool was_relayed = std::exchange(peer_.relay, NodeId::kNone) != NodeId::kNone;
@@ -265,7 +297,7 @@ void Link::handle_dial_result(Result<EstablishedConnection> result) {
     record_failure(result.error());
   }
   if (!is_connected_) {
-    start_backoff();
+    start_backoff(has_handshake_timed_out);
   } else if (latest_connection_.is_relayed) {
     backoff_timer_.start(kDirectDialInterval, [this] { dial_if_needed(); });
   }
@@ -279,8 +311,13 @@ void Link::record_failure(const Error& error) {
   }
 }
 
-void Link::start_backoff() {
-  backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+void Link::start_backoff(bool has_handshake_timed_out) {
+  if (has_handshake_timed_out && peer_.id != context_.leader) {
+    backoff_ =
+        std::clamp(2 * backoff_, kMinTimeoutBackoff, lane_ == Lane::kControl ? kMinTimeoutBackoff : kMaxTimeoutBackoff);
+  } else {
+    backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+  }
   const Duration delay(std::uniform_int_distribution(backoff_.count() / 2, backoff_.count())(jitter_));
   backoff_timer_.start(delay, [this] { dial_if_needed(); });
 }

@@ -78,6 +78,8 @@ class Link final : private LinkChannel::Observer {
   void handle_packet(Packet packet) override { receiver_(std::move(packet)); }
   void handle_demand(bool needs_connection) override;
   void handle_connection_loss(uint64_t connection_number, Error error) override;
+  void handle_connection_stall(uint64_t connection_number, Error error) override;
+  void handle_connection_recovery(uint64_t connection_number) override;
 
   void run_on_channel(auto action);
   void dial_if_needed();
@@ -90,7 +92,8 @@ class Link final : private LinkChannel::Observer {
   void switch_to_relay();
   void handle_relay_result(RelayRoute route, Result<EstablishedConnection> result);
   void record_failure(const Error& error);
-  void start_backoff();
+  void start_backoff(bool has_handshake_timed_out = false);
+  void cancel_dials();
 
   LinkContext& context_;
   LinkPeer& peer_;
@@ -103,6 +106,7 @@ class Link final : private LinkChannel::Observer {
   bool is_kept_open_ = false;
   bool has_demand_ = false;
   bool is_connected_ = false;
+  bool is_stalled_ = false;  ///< `latest_connection_` does not count as connected, but is open and may recover.
   ConnectionInfo latest_connection_;
   std::string connected_address_;  ///< The listening address in the peer's hello on `latest_connection_`.
   std::shared_ptr<LinkHandshake> dial_;

@@ -9,9 +9,11 @@ namespace {
 
 /// The delay of an acknowledgement that finds no segment to travel with.
 constexpr Duration kTickInterval = 200ms;
-/// A connection is abandoned if sent bytes are unacknowledged and nothing arrives for this many ticks. Counting ticks
+/// A connection is stalled if sent bytes are unacknowledged and nothing arrives for this many ticks. Counting ticks
 /// rather than time keeps a process that was itself paused from blaming its peers.
 constexpr int kMaxSilentTickCount = 20;
+/// It is closed after this many more. By then the kernel retransmits only at intervals of over 12 s.
+constexpr int kMaxStalledTickCount = 60;
 /// This many received bytes are acknowledged at once, so that the sender can free them.
 constexpr size_t kImmediateAcknowledgementSize = size_t{256} << 10;
 /// Reading pauses while this many bytes wait for the event loop.
@@ -23,6 +25,10 @@ constexpr int kMaxControlSegmentsPerTurn = 32;
 
 const char* describe_fault(StreamFault fault) {
   return fault == StreamFault::kOversizedPacket ? "an oversized packet" : "a malformed segment";
+}
+
+Error make_silence_error(int tick_count) {
+  return make_error(ErrorCode::kTimeout, "no acknowledgement within {:.0f} s", to_seconds(kTickInterval * tick_count));
 }
 
 }  // namespace
@@ -82,6 +88,7 @@ void LinkChannel::detach() {
 
 void LinkChannel::close() {
   connection_.reset();
+  is_stalled_ = false;
   for (Direction* direction : {&reading_, &writing_}) {
     direction->throttle.release(direction->client);
     direction->is_waiting_for_socket = false;
@@ -130,7 +137,7 @@ void LinkChannel::write() {
   Result<bool> is_flushed = connection_->flush();
   const int max_count = lane_ == Lane::kControl && !writing_.throttle.is_limited() ? kMaxControlSegmentsPerTurn : 1;
   for (int count = 0; is_flushed && *is_flushed && count < max_count; ++count) {
-    size_t size = std::min({is_resuming_ ? 0 : outgoing_.get_unsent_size(), writing_.throttle.get_quantum(),
+    size_t size = std::min({get_sendable_size(), writing_.throttle.get_quantum(),
                             lane_ == Lane::kControl ? kMaxControlSegmentSize : kMaxSegmentSize});
     if (size > 0 && acquire_bandwidth(writing_, tls::get_wire_size(sizeof(SegmentHeader) + size))) {
       write_segment(size, StreamFault::kNone);
@@ -147,7 +154,7 @@ void LinkChannel::write() {
     fail(is_flushed.error());
   } else if (!*is_flushed) {
     wait_for_socket(writing_, TcpSocket::wait_write);
-  } else if (is_resuming_ || outgoing_.get_unsent_size() == 0) {
+  } else if (get_sendable_size() == 0) {
     writing_.throttle.release(writing_.client);
   } else if (!writing_.client.is_queued) {
     post_transfer(writing_);  // Other links get a turn.
@@ -261,6 +268,7 @@ Result<> LinkChannel::handle_segment_header() {
   if (segment_.fault != StreamFault::kNone && segment_.size == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the peer received {}", describe_fault(segment_.fault));
   }
+  const bool has_progressed = is_resuming_ || segment_.acknowledged_offset > outgoing_.get_acknowledged_offset();
   if (segment_.fault != StreamFault::kNone || segment_.size > kMaxSegmentSize || segment_.probe > PathProbe::kReply ||
       !outgoing_.acknowledge(segment_.acknowledged_offset)) {
     return report_fault(StreamFault::kMalformedSegment);
@@ -273,6 +281,10 @@ Result<> LinkChannel::handle_segment_header() {
   is_probe_reply_due_ = is_probe_reply_due_ || segment_.probe == PathProbe::kRequest;
   if (std::exchange(is_resuming_, false)) {
     outgoing_.rewind();
+    post_transfer(writing_);
+  }
+  if (is_stalled_ && has_progressed) {
+    set_stalled(false);
     post_transfer(writing_);
   }
   return Ok{};
@@ -326,15 +338,27 @@ void LinkChannel::handle_tick() {
     return;
   }
   silent_tick_count_ = outgoing_.has_unacknowledged_bytes() && !is_read_deferred() ? silent_tick_count_ + 1 : 0;
-  if (silent_tick_count_ >= kMaxSilentTickCount) {
-    return fail(make_error(ErrorCode::kTimeout, "no acknowledgement within {:.0f} s",
-                           to_seconds(kTickInterval * kMaxSilentTickCount)));
+  if (is_stalled_ && ++stalled_tick_count_ >= kMaxStalledTickCount) {
+    return fail(make_silence_error(kMaxSilentTickCount + kMaxStalledTickCount));
+  }
+  if (!is_stalled_ && silent_tick_count_ >= kMaxSilentTickCount) {
+    set_stalled(true);
   }
   // While this node defers reading, a repeated acknowledgement tells the peer that the path works.
   if (incoming_.get_offset() != reported_offset_ || is_read_deferred()) {
     is_acknowledgement_due_ = true;
     write();
   }
+}
+
+void LinkChannel::set_stalled(bool is_stalled) {
+  is_stalled_ = is_stalled;
+  silent_tick_count_ = stalled_tick_count_ = 0;
+  report_demand();
+  context_.loop.post(bind_weak(this, [this, number = connection_number_, is_stalled] {
+    is_stalled ? observer_.handle_connection_stall(number, make_silence_error(kMaxSilentTickCount))
+               : observer_.handle_connection_recovery(number);
+  }));
 }
 
 void LinkChannel::fail(Error error) {
@@ -346,7 +370,7 @@ void LinkChannel::fail(Error error) {
 }
 
 void LinkChannel::report_demand() {
-  const bool needs_connection = !connection_ && outgoing_.has_packets();
+  const bool needs_connection = (!connection_ || is_stalled_) && outgoing_.has_packets();
   if (std::exchange(has_reported_demand_, needs_connection) != needs_connection) {
     context_.loop.post(bind_weak(this, [this, needs_connection] { observer_.handle_demand(needs_connection); }));
   }

@@ -21,9 +21,13 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
   class Observer {
    public:
     virtual void handle_packet(Packet packet) = 0;
-    /// Reports whether the channel has packets to send and no connection.
+    /// Reports whether the channel has packets to send and no connection, or a stalled one.
     virtual void handle_demand(bool needs_connection) = 0;
     virtual void handle_connection_loss(uint64_t connection_number, Error error) = 0;
+    /// The connection has been silent for seconds. It stays open while the observer looks for another, because a short
+    /// break or a long queue then costs no handshake. It sends no new data unless it recovers.
+    virtual void handle_connection_stall(uint64_t connection_number, Error error) = 0;
+    virtual void handle_connection_recovery(uint64_t connection_number) = 0;
 
    protected:
     ~Observer() = default;
@@ -67,6 +71,8 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
   bool is_read_deferred() const;
   void start_ticking();
   void handle_tick();
+  void set_stalled(bool is_stalled);
+  size_t get_sendable_size() const { return is_resuming_ || is_stalled_ ? 0 : outgoing_.get_unsent_size(); }
   void fail(Error error);
   void report_demand();
 
@@ -93,6 +99,8 @@ class LinkChannel : public std::enable_shared_from_this<LinkChannel> {
   bool is_acknowledgement_due_ = false;
   uint64_t reported_offset_ = 0;  ///< The last acknowledgement sent.
   int silent_tick_count_ = 0;
+  bool is_stalled_ = false;
+  int stalled_tick_count_ = 0;
   SegmentHeader segment_;  ///< Once it is complete, its `size` counts the bytes that remain.
   size_t segment_header_size_ = 0;
   size_t unread_padding_size_ = 0;

@@ -25,6 +25,8 @@ struct ChannelEnd final : LinkChannel::Observer {
   void handle_connection_loss(uint64_t /*connection_number*/, Error error) override {
     EXPECT_NE(error.code, ErrorCode::kInvalidArgument) << error.message;
   }
+  void handle_connection_stall(uint64_t /*connection_number*/, Error /*error*/) override {}
+  void handle_connection_recovery(uint64_t /*connection_number*/) override {}
 
   void send_packet(size_t size) {
     channel->send({Buffer::copy_from(std::to_string(sent_count++)), Buffer::copy_from(std::string(size, 'x'))},

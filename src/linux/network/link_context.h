@@ -6,6 +6,7 @@
 #include <string>
 
 #include "linux/event_loop.h"
+#include "linux/network/handshake_limiter.h"
 #include "linux/network/link_throttle.h"
 #include "linux/network/tls_connection.h"
 
@@ -58,6 +59,12 @@ struct LinkContext {
   std::optional<asio::ip::address> connected_address{};
   /// The first segment of any control lane after this time is followed by a PathProbe.
   TimePoint next_probe_time = loop.now() + kPathProbeInterval;
+  /// They are separate, so that no two nodes wait for each other's slots.
+  HandshakeLimiter dial_limiter{loop};
+  HandshakeLimiter accept_limiter{loop};
+  /// Handshakes with this node wait for neither limiter. `leader_address` is its HOST:PORT, or empty.
+  NodeId leader = NodeId::kNone;
+  std::string leader_address{};
   RateLimitedLog refusal_log{spdlog::level::warn};
   RateLimitedLog outage_log{spdlog::level::info};
 };

@@ -22,6 +22,7 @@ void LinkHandshake::dial(NodeId peer, Lane lane, const std::string& address, Nod
   dialed_peer_ = peer;
   relay_target_ = relay_target;
   lane_ = lane;
+  needs_slot_ = lane != Lane::kControl || (relay_target == NodeId::kNone ? peer : relay_target) != context_.leader;
   context_.loop.post(bind_weak(this, [this, address] { resolve(address); }));
 }
 
@@ -35,7 +36,8 @@ void LinkHandshake::identify_through_relay(NodeId peer, NodeId relay, const std:
   dial(relay, Lane::kControl, relay_address, peer);
 }
 
-void LinkHandshake::accept(TcpSocket socket) {
+void LinkHandshake::accept(TcpSocket socket, bool needs_slot) {
+  needs_slot_ = needs_slot;
   connection_ = std::make_unique<TlsConnection>(*context_.tls, std::move(socket), TlsConnection::Role::kAcceptor);
   context_.loop.post(bind_weak(this, [this] { advance(); }));
 }
@@ -68,7 +70,8 @@ void LinkHandshake::start_timeout(Duration timeout, const char* stage) {
   timeout_.start(
       timeout, bind_weak(this, [this, timeout, stage] {
         finish(make_error(ErrorCode::kTimeout, "no {} within {:.0f} s{}", stage, to_seconds(timeout),
-                          has_completed_tls()
+                          is_waiting_for_slot() ? ", since other handshakes are slow"
+                          : has_completed_tls()
                               ? ", although TLS has started: check that the path carries packets of the interfaces' MTU"
                               : ""));
       }));
@@ -91,6 +94,9 @@ void LinkHandshake::advance() {
     start_timeout(kHandshakeTimeout, "handshake");
   }
   const Result<bool> is_exchanged = exchange_hellos();
+  if (is_exchanged && needs_slot_ && (dialed_peer_ ? has_completed_tls() : connection_->get_sent_size() > 0)) {
+    return wait_for_slot();
+  }
   const Result<bool> is_flushed = connection_->flush();  // After an error, this sends the alert that explains it.
   if (!is_exchanged) {
     finish(is_exchanged.error());
@@ -105,6 +111,17 @@ void LinkHandshake::advance() {
   } else {
     finish(validate_hello());
   }
+}
+
+void LinkHandshake::wait_for_slot() {
+  auto resume = bind_weak(this, [this] {
+    needs_slot_ = false;
+    if (connection_) {
+      advance();
+    }
+  });
+  HandshakeLimiter& limiter = dialed_peer_ ? context_.dial_limiter : context_.accept_limiter;
+  slot_ = limiter.request_slot(lane_ == Lane::kControl, [&loop = context_.loop, resume] { loop.post(resume); });
 }
 
 void LinkHandshake::start_relayed_handshake() {
@@ -217,6 +234,7 @@ Result<EstablishedConnection> LinkHandshake::validate_hello() {
 
 void LinkHandshake::finish(Result<EstablishedConnection> result) {
   timeout_.cancel();
+  slot_.reset();
   if (connection_) {
     // At a low rate limit, the padding of many new connections would delay the control lane for seconds.
     const auto omit_padding = [](uint64_t size) { return size < sizeof(Hello) ? size : size - sizeof(Hello::padding); };

@@ -46,7 +46,9 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void identify(NodeId peer, const std::string& address) { dial(peer, Lane::kControl, address, peer); }
   /// The same through `relay`, which connects to the address that it knows for `peer`.
   void identify_through_relay(NodeId peer, NodeId relay, const std::string& relay_address);
-  void accept(TcpSocket socket);
+  /// If it `needs_slot`, the handshake is subject to `LinkContext::accept_limiter`.
+  void accept(TcpSocket socket, bool needs_slot);
+  bool is_waiting_for_slot() const { return slot_ && needs_slot_; }
   bool has_started_tls() const { return has_started_tls_; }
   bool has_completed_tls() const { return authenticated_peer_.has_value(); }
   TimePoint get_start_time() const { return start_time_; }
@@ -57,6 +59,7 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   void start_timeout(Duration timeout, const char* stage);
   void wait_for(TcpSocket::wait_type event);
   void advance();
+  void wait_for_slot();
   void start_relayed_handshake();
   Result<bool> exchange_hellos();
   Result<bool> read_hello();
@@ -70,6 +73,10 @@ class LinkHandshake : public std::enable_shared_from_this<LinkHandshake> {
   const TimePoint start_time_;
   Timer timeout_;
   std::unique_ptr<TlsConnection> connection_;
+  /// Whether the first large message must wait for `slot_`: an acceptor's certificate, or a dialer's hello. The peer
+  /// has spoken by then, so a dead or paused one takes no slot.
+  bool needs_slot_ = false;
+  std::shared_ptr<HandshakeLimiter::Slot> slot_;
   std::optional<NodeId> dialed_peer_;
   /// Empty unless a failure may be a fault of `dialed_address_`.
   std::string dialed_host_;

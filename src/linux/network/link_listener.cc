@@ -13,6 +13,8 @@ constexpr size_t kMaxHandshakeCount = 1024;
 /// A peer's address keeps this many handshakes until their timeouts, and any further one for kMinPeerHandshakeTime.
 constexpr size_t kReservedHandshakeCount = 16;
 constexpr Duration kMinPeerHandshakeTime = 1s;
+/// So few handshakes fill no link, and are not worth the lookup of every peer's address.
+constexpr size_t kUnlimitedHandshakeCount = 4;
 constexpr Duration kLinkAcceptRetryDelay = 100ms;
 constexpr Duration kAddressCheckInterval = 1s;
 
@@ -141,7 +143,24 @@ void LinkListener::start_handshake(AcceptedSocket accepted) {
   ++handshake_count_;
   auto& handshake = handshakes_by_source_[source][number] =
       std::make_shared<LinkHandshake>(context_, std::move(completion));
-  handshake->accept(std::move(accepted.socket));
+  handshake->accept(std::move(accepted.socket), needs_slot(source));
+}
+
+bool LinkListener::is_peer_address(const asio::ip::address& address) {
+  if (!peer_addresses_) {
+    peer_addresses_ = list_peer_addresses_();
+  }
+  return peer_addresses_->contains(address);
+}
+
+// A stranger takes no slot, since it could keep the peers waiting.
+bool LinkListener::needs_slot(const asio::ip::address& source) {
+  if (handshake_count_ <= kUnlimitedHandshakeCount || !is_peer_address(source)) {
+    return false;
+  }
+  const Result<HostAndPort> leader = parse_host_and_port(context_.leader_address);
+  const Result<TcpEndpoint> endpoint = leader ? find_endpoint(*leader) : leader.error();
+  return !endpoint || endpoint->address() != source;
 }
 
 void LinkListener::remove_handshake(asio::ip::address source, uint64_t number) {
@@ -156,16 +175,13 @@ bool LinkListener::evict_handshake() {
   if (handshakes_by_source_.empty()) {
     return false;
   }
-  if (!peer_addresses_) {
-    peer_addresses_ = list_peer_addresses_();
-  }
   // Strangers come first, then the address with the most handshakes, then the oldest handshake.
   const auto& [source, handshakes] = *std::ranges::max_element(handshakes_by_source_, {}, [this](const auto& entry) {
-    return std::tuple(!peer_addresses_->contains(entry.first), entry.second.size(), ~entry.second.begin()->first);
+    return std::tuple(!is_peer_address(entry.first), entry.second.size(), ~entry.second.begin()->first);
   });
   const auto& [number, oldest] = *handshakes.begin();
-  if (peer_addresses_->contains(source) && (handshakes.size() <= kReservedHandshakeCount ||
-                                            context_.loop.now() - oldest->get_start_time() < kMinPeerHandshakeTime)) {
+  if (is_peer_address(source) && (handshakes.size() <= kReservedHandshakeCount ||
+                                  context_.loop.now() - oldest->get_start_time() < kMinPeerHandshakeTime)) {
     return false;
   }
   remove_handshake(source, number);

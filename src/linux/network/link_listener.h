@@ -42,6 +42,8 @@ class LinkListener : public std::enable_shared_from_this<LinkListener> {
   void remove_handshake(asio::ip::address source, uint64_t number);
   /// Ends the handshake that is least likely to be a peer's. Returns false if each may be that of a slow peer.
   bool evict_handshake();
+  bool is_peer_address(const asio::ip::address& address);
+  bool needs_slot(const asio::ip::address& source);
 
   LinkContext& context_;
   Consumer consumer_;

@@ -20,6 +20,7 @@ class OutgoingStream {
 
   bool has_packets() const { return !queued_.empty() || !in_transit_.empty(); }
   bool has_unacknowledged_bytes() const { return acknowledged_offset_ < sent_offset_; }
+  uint64_t get_acknowledged_offset() const { return acknowledged_offset_; }
   size_t get_unsent_size() const { return end_offset_ - next_offset_ + queued_size_; }
 
   /// Completes the offset and size of `header`, and passes it and up to `max_size` unsent bytes to `sink`.

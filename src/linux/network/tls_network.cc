@@ -159,7 +159,12 @@ class TlsNetworkImpl final : public TlsNetwork, public AsyncScope {
 
   void connect(NodeId peer, Lane lane) override { get_link(peer, lane).keep_open(); }
   void disconnect(NodeId peer) override { get_peer(peer).apply_to_links(&Link::disconnect); }
-  void set_relay_hints(RelayHints hints) override { relay_hints_ = std::move(hints); }
+  void set_relay_hints(RelayHints hints) override {
+    relay_hints_ = std::move(hints);
+    context_.leader = relay_hints_.default_relay;
+    const auto leader = peers_.find(context_.leader);
+    context_.leader_address = leader == peers_.end() ? "" : leader->second.shared.address;
+  }
   NodeId get_relay(NodeId peer) override { return get_peer(peer).shared.relay; }
   std::string get_last_error(NodeId peer) override { return get_peer(peer).shared.last_error; }
 

@@ -220,6 +220,31 @@ TEST_F(TlsNetworkTest, DeliversExactlyOnceWhenConnectionsAreCutInsidePackets) {
   EXPECT_GE(proxies.front().cut_count + proxies.back().cut_count, 10U);
 }
 
+// L706: the proxy accepts no second connection.
+TEST_F(TlsNetworkTest, StalledConnectionRecoversWithoutAHandshake) {
+  start_node(0);
+  start_node(1);
+  CuttingProxy proxy{*listen_on(loop.get_context(), {get_endpoint(1).address(), 0}), get_endpoint(1), SIZE_MAX};
+  nodes[0].network->set_address(to_node_id(1), fmt::format("{}:{}", host, get_local_endpoint(proxy.listener).port()));
+  const auto deliver_packet = [&](uint32_t number) {
+    send(0, 1, Lane::kBulk, number, 1000);
+    return wait_until([&] {
+             if (proxy.pairs.empty() && number == 0) {
+               proxy.poll(loop.get_context());
+             }
+             proxy.pairs.remove_if([&](auto& pair) { return !proxy.forward(pair, 0) || !proxy.forward(pair, 1); });
+             return nodes[1].received[Lane::kBulk].size() > number || (number > 0 && proxy.pairs.empty());
+           }) &&
+           !proxy.pairs.empty();
+  };
+  ASSERT_TRUE(deliver_packet(0));
+  send(0, 1, Lane::kBulk, 1, 1000);
+  ASSERT_TRUE(wait_for_error(0, 1, "no acknowledgement"));
+  ASSERT_TRUE(deliver_packet(2));
+  EXPECT_THAT(nodes[1].received[Lane::kBulk], testing::ElementsAre(0, 1, 2));
+  EXPECT_TRUE(wait_until([&] { return nodes[0].network->get_last_error(to_node_id(1)).empty(); }));
+}
+
 TEST_F(TlsNetworkTest, RestartedPeerReceivesOnlyUnexpiredPackets) {
   start_node(0);
   const std::string address = start_node(1).network->get_address();
