@@ -25,7 +25,8 @@ void count_packet(TrafficCounters& counters, const Packet& packet) {
 
 TimePoint SimulatedNetwork::Port::reserve(TimePoint now, Lane lane, uint64_t byte_count) {
   const TimePoint bulk_end = bulk.reserve(now, byte_count);
-  return lane == Lane::kBulk ? bulk_end : control.reserve(now, byte_count);
+  return lane == Lane::kBulk ? bulk_end
+                             : std::max(control.reserve(now, byte_count), std::min(bulk_end, now + queue_time));
 }
 
 SimulatedNetwork::SimulatedNetwork(NetworkFabric& fabric, NodeId self, Clock& clock)
@@ -124,6 +125,11 @@ SimulatedNetwork& NetworkFabric::add_node(NodeId node, Clock& clock) {
   FLOE_CHECK(is_new, "node {} exists", node);
   entry->second.start_process();
   return entry->second;
+}
+
+void NetworkFabric::add_rack_uplink(const std::vector<NodeId>& nodes, uint64_t bytes_per_second, Duration queue_time) {
+  const SimulatedNetwork::Port port{{bytes_per_second, 0s}, {bytes_per_second, 0s}, queue_time};
+  rack_uplinks_.push_back({{nodes.begin(), nodes.end()}, port, port});
 }
 
 void NetworkFabric::unblock(NodeId sender, NodeId receiver) {
@@ -287,6 +293,13 @@ void NetworkFabric::transmit_segment(Link& link) {
     TimePoint end = nodes_.at(link.receiver).ingress_.reserve(scheduler_.now(), link.lane, size);
     if (options_.uplink_nodes.contains(link.sender) && !options_.uplink_nodes.contains(link.receiver)) {
       end = std::max(end, uplink_.reserve(scheduler_.now(), link.lane, size));
+    }
+    for (RackUplink& uplink : rack_uplinks_) {
+      if (const bool is_outbound = uplink.nodes.contains(link.sender);
+          is_outbound != uplink.nodes.contains(link.receiver)) {
+        end =
+            std::max(end, (is_outbound ? uplink.outbound : uplink.inbound).reserve(scheduler_.now(), link.lane, size));
+      }
     }
     schedule_on_link(scheduler_, link, end, leave_ingress);
   };

@@ -74,10 +74,12 @@ class SimulatedNetwork : public Network {
  private:
   friend class NetworkFabric;
 
-  /// One direction of the interface. Control bytes take time from the bulk lane, but never wait for it.
+  /// One direction of the interface. Control bytes take time from the bulk lane.
   struct Port {
     RateLimiter control{0, 0s};
     RateLimiter bulk{0, 0s};
+    /// The longest that control bytes wait for the bulk lane.
+    Duration queue_time{};
 
     TimePoint reserve(TimePoint now, Lane lane, uint64_t byte_count);
   };
@@ -121,6 +123,10 @@ class NetworkFabric {
   void set_observer(Observer observer) { observer_ = std::move(observer); }
   const TrafficCounters& get_total_sent() const { return total_sent_; }
 
+  /// Puts `nodes` behind one link of `bytes_per_second` in each direction. As in a switch, the lanes share its queue,
+  /// so a control packet waits for the earlier bulk bytes, but for at most `queue_time`.
+  void add_rack_uplink(const std::vector<NodeId>& nodes, uint64_t bytes_per_second, Duration queue_time);
+
   /// Holds the packets from `sender` to `receiver`, including those in transit, until they are unblocked.
   void block(NodeId sender, NodeId receiver) { blocked_.try_emplace({sender, receiver}, scheduler_.now()); }
   void unblock(NodeId sender, NodeId receiver);
@@ -154,6 +160,12 @@ class NetworkFabric {
     bool is_blocked = false;
   };
 
+  struct RackUplink {
+    absl::btree_set<NodeId> nodes;
+    SimulatedNetwork::Port outbound;
+    SimulatedNetwork::Port inbound;
+  };
+
   Link& get_link(NodeId sender, NodeId receiver, Lane lane);
   SimulatedNetwork* find_running_node(NodeId node);
   /// Whether the pair is not blocked, or is relayed.
@@ -181,6 +193,7 @@ class NetworkFabric {
   Observer observer_;
   TrafficCounters total_sent_;
   SimulatedNetwork::Port uplink_{{options_.uplink_bytes_per_second, 0s}, {options_.uplink_bytes_per_second, 0s}};
+  std::vector<RackUplink> rack_uplinks_;
   std::map<NodeId, SimulatedNetwork> nodes_;
   TaskSocketFabric task_sockets_;
   std::map<std::tuple<NodeId, NodeId, Lane>, Link> links_;

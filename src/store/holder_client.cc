@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/async_select.h"
+#include "base/pages.h"
 #include "base/probe.h"
 
 namespace floe::store {
@@ -9,10 +11,21 @@ namespace {
 
 /// How long a holder with open calls may send nothing before it is pinged.
 constexpr Duration kPingDelay = 500ms;
-constexpr Duration kPingTimeout = 2s;
+constexpr Duration kMinPingTimeout = 2s;
+constexpr int kRoundTripsPerPingTimeout = 2;
+constexpr Duration kPeerRoundTripLifetime = 5s;
 constexpr Duration kMinPingInterval = 200ms;
 
+/// A flush starts with two stripes, so only congestion limits its window. Reads have no such start, and get one here.
+constexpr uint64_t kInitialDownloadWindowSize = 32 * kPageSize;
+
 }  // namespace
+
+HolderClient::HolderClient(wire::Router& router)
+    : router_(router),
+      clock_(router.get_clock()),
+      upload_window_(router, CongestionWindow::kUnlimitedSize),
+      download_window_(router, kInitialDownloadWindowSize) {}
 
 Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generation generation, Duration timeout,
                                          Lane lane) {
@@ -40,13 +53,24 @@ Future<Packet> HolderClient::call_holder(NodeId holder, Packet request, Generati
 
 Future<wire::HolderReplyT> HolderClient::write_fragment(NodeId holder,
                                                         wire::WithPayload<wire::WriteFragmentRequestT> request,
-                                                        Generation generation, Duration timeout) {
+                                                        Generation generation, Duration timeout,
+                                                        Function<bool()> should_send) {
   Peer& peer = peers_[holder];
-  const auto start_time = peer.write_start_times.insert(clock_.now());
   const uint64_t size = request.payload.size();
   peer.open_write_bytes += size;
-  Result<wire::HolderReplyT> reply =
-      co_await call<wire::HolderReplyT>(holder, request, generation, timeout).as_result();
+  const StripeId stripe_id = request.message.id.stripe().stripe();
+  const bool needs_window = holder != get_self() && get_writer(stripe_id) == get_self();
+  if (needs_window) {
+    co_await upload_window_.admit_call(holder, stripe_id, size);
+  }
+  const auto start_time = peer.write_start_times.insert(clock_.now());
+  Result<wire::HolderReplyT> reply = make_error(ErrorCode::kConflict, "the stripe was abandoned");
+  if (should_send()) {
+    reply = co_await call<wire::HolderReplyT>(holder, request, generation, timeout).as_result();
+  }
+  if (needs_window) {
+    upload_window_.finish_call(size, reply ? std::optional(clock_.now() - *start_time) : std::nullopt);
+  }
   peer.open_write_bytes -= size;
   peer.write_start_times.erase(start_time);
   if (reply) {
@@ -57,10 +81,11 @@ Future<wire::HolderReplyT> HolderClient::write_fragment(NodeId holder,
 
 HolderClient::OpenWrites HolderClient::get_open_writes(NodeId holder) const {
   const auto found = peers_.find(holder);
-  if (found == peers_.end() || found->second.write_start_times.empty()) {
+  if (found == peers_.end()) {
     return {};
   }
-  return {found->second.open_write_bytes, clock_.now() - *found->second.write_start_times.begin()};
+  const Peer& peer = found->second;
+  return {peer.open_write_bytes, peer.write_start_times.empty() ? 0s : clock_.now() - *peer.write_start_times.begin()};
 }
 
 Future<> HolderClient::watch_holder(NodeId holder) {
@@ -84,22 +109,47 @@ Future<> HolderClient::ping_holder(NodeId holder) {
     co_return Ok{};
   }
   peer.next_ping_time = start + kForever;
-  Future<Packet> call =
-      router_.call(holder, Lane::kControl, wire::encode(wire::PingHolderRequestT{}), kAnyGeneration, kPingTimeout);
-  const Result<wire::HolderReplyT> reply = co_await decode_reply<wire::HolderReplyT>(std::move(call)).as_result();
+  Future<> ping =
+      supervise_future(*this, send_ping(holder), [this, holder, start] { return check_ping_timeout(holder, start); });
+  const Result<> reply = co_await ping.as_result();
   peer.next_ping_time = start + kMinPingInterval;
   const bool was_standby = std::exchange(peer.is_standby, reply.has_error(ErrorCode::kBusy));
-  if (reply) {
-    record_status(holder, reply->status);
-  } else if (peer.is_standby) {
+  if (peer.is_standby) {
     peer.suspicion_time = clock_.now();
     if (!was_standby) {
       cancel_calls(holder, reply.error().message);  // They may have gone to its previous process.
     }
-  } else if (peer.last_reply_time < start) {
+  } else if (!reply && peer.last_reply_time < start) {
     count_probe<"store.silent_holder">();
     peer.suspicion_time = peer.suspicion_time.value_or(start);
     cancel_calls(holder, reply.error().message);
+  }
+  co_return Ok{};
+}
+
+// A late answer still counts. Otherwise a holder behind a long queue would stay suspected for as long as that lasts.
+Future<> HolderClient::send_ping(NodeId holder) {
+  const TimePoint start = clock_.now();
+  Future<Packet> call = router_.call(holder, Lane::kControl, wire::encode(wire::PingHolderRequestT{}), kAnyGeneration,
+                                     CongestionWindow::kMaxRoundTrip);
+  const wire::HolderReplyT reply = co_await decode_reply<wire::HolderReplyT>(std::move(call));
+  record_status(holder, reply.status);
+  Peer& peer = peers_[holder];
+  peer.round_trip = clock_.now() - start;
+  peer.round_trip_time = clock_.now();
+  co_return Ok{};
+}
+
+Duration HolderClient::get_ping_timeout(NodeId holder) const {
+  const Peer& peer = peers_.at(holder);
+  const Duration peer_round_trip = clock_.now() - peer.round_trip_time < kPeerRoundTripLifetime ? peer.round_trip : 0s;
+  return std::max(kMinPingTimeout, kRoundTripsPerPingTimeout * std::max(peer_round_trip, get_round_trip()));
+}
+
+Future<> HolderClient::check_ping_timeout(NodeId holder, TimePoint start) {
+  co_await sleep_for(clock_, std::max(kPingDelay, start + kMinPingTimeout - clock_.now()));
+  if (const Duration timeout = get_ping_timeout(holder); clock_.now() - start >= timeout) {
+    co_return make_error(ErrorCode::kTimeout, "node {} did not answer within {:.3g} s", holder, to_seconds(timeout));
   }
   co_return Ok{};
 }

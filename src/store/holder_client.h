@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "store/congestion_window.h"
 #include "wire/router.h"
 #include "wire/store.fbs.h"
 
@@ -17,7 +18,8 @@ namespace floe::store {
 ///
 /// A timeout cannot tell a silent holder from one with a long disk queue. So a holder that leaves a call unanswered for
 /// a while is pinged on the control lane, and its calls fail early only if the ping is not answered either. It is then
-/// suspected until it answers again.
+/// suspected until it answers again. On a congested path the ping's timeout grows with the round trip, since a repeated
+/// call would only lengthen the queue.
 class HolderClient : public AsyncScope {
  public:
   struct Report {
@@ -31,10 +33,18 @@ class HolderClient : public AsyncScope {
     Duration longest_wait{};
   };
 
-  explicit HolderClient(wire::Router& router) : router_(router), clock_(router.get_clock()) {}
+  explicit HolderClient(wire::Router& router);
 
   NodeId get_self() const { return router_.get_self(); }
   Clock& get_clock() const { return clock_; }
+
+  /// Their callers pass the transfers of whole fragments and stripes through these.
+  CongestionWindow& get_upload_window() { return upload_window_; }
+  CongestionWindow& get_download_window() { return download_window_; }
+  /// See CongestionWindow::get_round_trip.
+  Duration get_round_trip() const {
+    return std::max(upload_window_.get_round_trip(), download_window_.get_round_trip());
+  }
 
   /// Calls `holder` on `lane`; a request with a payload is answered on the control lane.
   /// Fails with kTimeout if it is silent, or after `timeout`.
@@ -56,9 +66,11 @@ class HolderClient : public AsyncScope {
     }
   }
 
-  /// A `call` that counts as an open write until it completes, and records the status in its reply.
+  /// A `call` that waits for the upload window, counts as an open write until it completes, and records the status in
+  /// its reply. Once the window admits it, `should_send` is called, and may withdraw it. A relay does not wait,
+  /// since its stripe has passed the window of the writer.
   Future<wire::HolderReplyT> write_fragment(NodeId holder, wire::WithPayload<wire::WriteFragmentRequestT> request,
-                                            Generation generation, Duration timeout);
+                                            Generation generation, Duration timeout, Function<bool()> should_send);
   OpenWrites get_open_writes(NodeId holder) const;
 
   /// Asking about a suspected holder also pings it, so that its recovery is noticed.
@@ -95,6 +107,9 @@ class HolderClient : public AsyncScope {
     std::optional<Report> report;
     TimePoint last_reply_time;
     TimePoint next_ping_time;
+    /// Of the last ping that was answered, however late, and when that was.
+    Duration round_trip{};
+    TimePoint round_trip_time;
     std::optional<TimePoint> suspicion_time;
     bool is_watched = false;
     /// A StandbyHolder answered the last ping. It is suspected, since it takes no writes, but is not silent.
@@ -110,9 +125,15 @@ class HolderClient : public AsyncScope {
 
   Future<Packet> call_holder(NodeId holder, Packet request, Generation generation, Duration timeout, Lane lane);
   Future<> watch_holder(NodeId holder);
+  Future<> send_ping(NodeId holder);
+  Duration get_ping_timeout(NodeId holder) const;
+  /// Waits until the ping that began at `start` may have timed out, and fails if it has.
+  Future<> check_ping_timeout(NodeId holder, TimePoint start);
 
   wire::Router& router_;
   Clock& clock_;
+  CongestionWindow upload_window_;
+  CongestionWindow download_window_;
   /// Entries are never erased, so references to them stay valid.
   std::map<NodeId, Peer> peers_;
   std::vector<NodeId> departed_nodes_;

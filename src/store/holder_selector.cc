@@ -38,6 +38,11 @@ constexpr double kMaxAvoidedFraction = 0.125;
 /// How long a holder is not used after it has refused a fragment.
 constexpr Duration kExclusionDuration = 1s;
 constexpr Duration kMinHangDuration = 2s;
+/// A holder that keeps straggling for this long counts as a slow disk, for a multiple of the time since it began.
+constexpr Duration kMinStraggleDuration = 250ms;
+constexpr int kStragglerAvoidanceFactor = 4;
+constexpr Duration kMaxStragglerAvoidance = 30s;
+constexpr Duration kMaxStraggleGap = 2s;
 /// Only a report this recent shows that a holder is still full.
 constexpr Duration kFullStatusLifetime = 50ms;
 /// The holders of a set fill up, and regain space in a sweep, within this time of each other.
@@ -318,7 +323,8 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
       const uint32_t slot = std::countr_zero(slots);
       if (const auto cost = estimate_cost_seconds(layout.members[slot], size, default_rate)) {
         const auto report = client_.find_report(layout.members[slot]);
-        const bool is_slow = report && report->status.write_rate() < kSlowDiskFraction * default_rate;
+        const bool is_slow = report && (report->status.write_rate() < kSlowDiskFraction * default_rate ||
+                                        is_straggling(layout.members[slot]));
         candidates.emplace_back(*cost + (is_slow ? kSlowDiskPenaltySeconds : 0), slot);
         const bool is_avoidable = is_slow && highest_used_fraction < kNearlyFullFraction &&
                                   get_used_fraction(report->status) > highest_used_fraction - kMaxAvoidedFraction;
@@ -419,10 +425,31 @@ void HolderSelector::remove_load(NodeId relay, const StripePlacement& stripe) {
 
 void HolderSelector::record_relay_latency(NodeId relay, Duration latency) {
   if (latency >= kMinSlowRelayLatency && latency / kSlowRelayFactor >= relay_latency_) {
-    loads_[relay].next_relay_time = client_.get_clock().now() + kSlowRelayExclusionDuration;
+    exclude_relay(relay);
   } else {
     relay_latency_ = latency;
   }
+}
+
+void HolderSelector::exclude_relay(NodeId relay) {
+  loads_[relay].next_relay_time = client_.get_clock().now() + kSlowRelayExclusionDuration;
+}
+
+// A holder with a slow link answers pings and reports a fast disk, so only its stripes show the fault.
+void HolderSelector::record_straggler(NodeId holder) {
+  const TimePoint now = client_.get_clock().now();
+  Load& load = loads_[holder];
+  if (!load.first_straggle_time || now - load.straggling_end_time > kMaxStraggleGap) {
+    load.first_straggle_time = now;
+  }
+  const Duration duration = now - *load.first_straggle_time;
+  load.straggling_end_time =
+      now +
+      (duration < kMinStraggleDuration ? 0s : std::min(kMaxStragglerAvoidance, kStragglerAvoidanceFactor * duration));
+}
+
+bool HolderSelector::is_straggling(NodeId holder) {
+  return client_.get_clock().now() < loads_[holder].straggling_end_time;
 }
 
 void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
@@ -435,6 +462,7 @@ void HolderSelector::record_failure(const wire::FragmentOutcome& outcome) {
       loads_[outcome.holder()].excluded_until = now + wait;
     }
     client_.suspect_holder(outcome.holder());
+    record_straggler(outcome.holder());
     return;
   }
   Load& load = loads_[outcome.holder()];

@@ -43,6 +43,7 @@ class HolderSelector {
   void remove_load(NodeId relay, const StripePlacement& stripe);
   /// Avoids a relay that takes several times as long as the others, since its link may be slow.
   void record_relay_latency(NodeId relay, Duration latency);
+  void exclude_relay(NodeId relay);
   void record_failure(const wire::FragmentOutcome& outcome);
   /// `latency` is the longest that a fragment of a completed stripe has waited for its disk.
   void record_disk_latency(Duration latency);
@@ -63,6 +64,9 @@ class HolderSelector {
     /// The holder is not chosen as a relay before this time.
     TimePoint next_relay_time;
     TimePoint excluded_until;
+    /// The start of the holder's latest series of timeouts, and until when it is avoided for them.
+    std::optional<TimePoint> first_straggle_time;
+    TimePoint straggling_end_time;
     /// The first and the last of the holder's latest series of refusals for lack of space.
     TimePoint first_refusal_time;
     std::optional<TimePoint> last_refusal_time;
@@ -101,6 +105,8 @@ class HolderSelector {
   bool poll_overflow_set(uint32_t set_index, uint64_t pending_bytes, double drain_rate);
   Space check_space(NodeId holder, uint64_t size);
   bool is_excluded(NodeId holder);
+  void record_straggler(NodeId holder);
+  bool is_straggling(NodeId holder);
   /// Asks those of `holders` whose space is kUncertain for their status, and returns whether there are any.
   bool poll_full_holders(std::vector<NodeId> holders, uint64_t size);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);

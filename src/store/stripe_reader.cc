@@ -67,6 +67,7 @@ Future<StripeParts> StripeReader::read_parts(wire::Location first, uint32_t page
 
 // The message follows the requests on their lane.
 void StripeReader::expedite_reads(StripeId stripe_id) {
+  client_.get_download_window().expedite_calls(stripe_id);
   for (auto read = expeditable_reads_.lower_bound({stripe_id, NodeId::kFirst});
        read != expeditable_reads_.end() && read->first == stripe_id; read = expeditable_reads_.erase(read)) {
     router_.send(read->second, Lane::kBulk, wire::encode(wire::ExpediteReadsT{.stripe_id = stripe_id}), kAnyGeneration);
@@ -337,6 +338,7 @@ Future<> StripeReader::check_progress(NodeId holder) {
   const uint64_t read_count = finished_read_count_by_holder_[holder];
   co_await sleep_for(client_.get_clock(), kOverdueReadTime);
   if (finished_read_count_by_holder_[holder] != read_count || open_block_count_by_holder_[holder] == 0 ||
+      client_.get_download_window().has_waiting_calls() ||
       (!overdue_holders_.contains(holder) && overdue_holders_.size() >= kMaxParityCount)) {
     co_return Ok{};
   }
@@ -352,8 +354,19 @@ Future<Buffer> StripeReader::fetch_blocks(NodeId holder, wire::FragmentId id, Bl
                                            .map_version = placement_.version,
                                            .is_background = is_background};
   open_block_count_by_holder_[holder] += range.count;
+  // A part of a fragment is probably for a fault, which waits for no preload or rebuild.
+  const bool needs_window = holder != client_.get_self() && range.count == get_all_blocks(id).count;
+  CongestionWindow& window = client_.get_download_window();
+  if (needs_window) {
+    co_await window.admit_call(holder, id.stripe().stripe(), range.count * kPageSize);
+  }
+  const TimePoint start = client_.get_clock().now();
   expeditable_reads_.emplace(id.stripe().stripe(), holder);
   Result<Reply> reply = co_await client_.request_read<Reply>(holder, request, kReadTimeout).as_result();
+  if (needs_window) {
+    window.finish_call(range.count * kPageSize,
+                       reply ? std::optional(client_.get_clock().now() - start) : std::nullopt);
+  }
   open_block_count_by_holder_[holder] -= range.count;
   ++finished_read_count_by_holder_[holder];
   overdue_holders_.erase(holder);

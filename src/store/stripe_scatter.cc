@@ -23,9 +23,17 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
       : clock_(clock),
         start_(clock.now()),
         min_straggler_delay_(from_seconds(request.straggler_seconds)),
-        pending_holders_(request.holders) {}
+        pending_holders_(request.holders),
+        unsent_count_(request.holders.size()) {}
 
   Future<wire::ScatterReportT> get_report() { return promise_.get_future(); }
+
+  /// Returns whether a fragment that the window has admitted is still needed.
+  bool begin_fragment() {
+    --unsent_count_;
+    start_straggler_timer_if_due();
+    return promise_.is_pending();
+  }
 
   void add_reply(NodeId holder, const Result<wire::HolderReplyT>& reply) {
     if (!promise_.is_pending()) {
@@ -41,7 +49,14 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
     }
     if (!reply || pending_holders_.empty()) {
       promise_.set(std::move(report_));
-    } else if (pending_holders_.size() <= kMaxParityCount && min_straggler_delay_ > 0s && !has_straggler_timer_) {
+    }
+    start_straggler_timer_if_due();
+  }
+
+ private:
+  void start_straggler_timer_if_due() {
+    if (promise_.is_pending() && unsent_count_ == 0 && pending_holders_.size() <= kMaxParityCount &&
+        min_straggler_delay_ > 0s && !has_straggler_timer_) {
       has_straggler_timer_ = true;
       clock_.schedule(
           std::max(min_straggler_delay_, kStragglerFactor * std::max(batch_duration_, clock_.now() - start_)),
@@ -49,7 +64,6 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
     }
   }
 
- private:
   void add_failure(NodeId holder, ErrorCode code) {
     report_.outcomes.emplace_back(wire::HolderStatus(), holder, static_cast<uint8_t>(code));
   }
@@ -70,6 +84,7 @@ class ReplyCollector : public std::enable_shared_from_this<ReplyCollector> {
   /// The longest of the holders that have answered. A healthy holder may need two batches more than they did.
   Duration batch_duration_{};
   std::vector<NodeId> pending_holders_;
+  size_t unsent_count_;
   bool has_straggler_timer_ = false;
   wire::ScatterReportT report_;
   Promise<wire::ScatterReportT> promise_;
@@ -118,7 +133,9 @@ Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation gen
     write.message.layout_version = message.layout_version;
     write.message.checksums = std::move(fragments[index].checksums);
     const NodeId holder = message.holders[index];
-    client.write_fragment(holder, std::move(write), generation, kWriteTimeout)
+    client
+        .write_fragment(holder, std::move(write), generation, kWriteTimeout,
+                        [collector] { return collector->begin_fragment(); })
         .then([collector, holder](Result<wire::HolderReplyT> reply) { collector->add_reply(holder, reply); });
   }
   return collector->get_report();

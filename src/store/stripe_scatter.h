@@ -21,6 +21,7 @@ Result<std::vector<Blocks>> encode_relayed_stripe(const ScatterRequest& request)
 
 /// Sends each fragment to its holder. Completes when all have synced, one has failed, or the last
 /// ones are stragglers: slower than the others by a wide margin, which does not happen when all are equally busy.
+/// Fragments that still wait for the upload window by then are not sent.
 Future<wire::ScatterReportT> scatter_stripe(HolderClient& client, Generation generation,
                                             const wire::ScatterStripeRequestT& message, std::vector<Blocks> fragments);
 

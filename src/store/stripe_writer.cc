@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/async_select.h"
 #include "base/probe.h"
 #include "base/rate_limiter.h"
 
@@ -25,6 +26,9 @@ constexpr Duration kFlushStartSpread = 20ms;
 constexpr Duration kMinStragglerDelay = 300ms;
 /// An abandoned stripe is garbage until the next stop point, so nearly full disks wait longer for a straggler.
 constexpr double kFullDiskStragglerFactor = 8;
+/// A relay straggles once it has taken this many times as long as other stripes, or as the delay for its holders.
+constexpr int kRelayStragglerFactor = 3;
+constexpr Duration kRelayCheckInterval = 50ms;
 constexpr Duration kWriteRetryDelay = 20ms;
 constexpr uint32_t kMaxBackoffExponent = 5;
 /// A link counts as the limit of a flush that needs this fraction of its rate.
@@ -36,6 +40,12 @@ constexpr double kMinVerifiedFraction = 0.65;
 constexpr double kMaxVerifiedGrowth = 8;
 /// A verified node that is this many times faster alone than with all others shares a bottleneck with them.
 constexpr double kMaxUnverifiedGrowth = 2;
+/// A probe confirms a slow flush if it is this many times slower than the path rate, or less than that much faster
+/// than the flush.
+constexpr double kSlowLinkFactor = 4;
+/// A flush shares a link with at most about this many others. A lower rate is that of a stall.
+constexpr double kMaxLinkSharerCount = 32;
+constexpr Duration kSlowdownLifetime = 1min;
 
 uint32_t count_stripe_pages(const Buffer& pages) {
   FLOE_CHECK(pages.size() % kPageSize == 0 && !pages.empty() && pages.size() <= kMaxStripePageCount * kPageSize,
@@ -167,6 +177,11 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
       selector_.record_disk_latency(completion->disk_latency);
       window_.complete_stripe(*completion);
       window_.set_competitors(selector_.get_competitors());
+      stripe_latency_ = std::max(completion->latency, stripe_latency_ - stripe_latency_ / 8);
+      has_abandoned_relay_ = false;
+      if (window_.get_slow_rate()) {
+        adopt_slow_rate().detach();
+      }
       co_return *stripe;
     }
     count_probe<"store.rewritten_stripe">();
@@ -250,7 +265,7 @@ double StripeWriter::get_straggler_seconds(bool is_relayed) const {
   const double queue_seconds = is_relayed || !probed_link_rate_
                                    ? 0
                                    : static_cast<double>(window_.get_in_flight_bytes()) / get_probed_link_rate();
-  return std::max(to_seconds(kMinStragglerDelay), 2 * queue_seconds);
+  return std::max(to_seconds(kMinStragglerDelay), 2 * (queue_seconds + to_seconds(client_.get_round_trip())));
 }
 
 // A relay adds a hop and nearly doubles the cluster's traffic, so it is for a queue of stripes on a limiting link.
@@ -265,18 +280,32 @@ std::optional<NodeId> StripeWriter::choose_relay(const ScatterRequest& request) 
       window_.get_in_flight_bytes() <= request.payload.size() || request.message.holders.size() <= kMaxParityCount) {
     return std::nullopt;
   }
+  // A congested path needs smaller calls than a whole stripe.
+  if (client_.get_upload_window().get_size() < 2 * request.payload.size()) {
+    return std::nullopt;
+  }
   return selector_.choose_relay(request.message.holders, window_.get_pending_bytes());
 }
 
 Future<wire::ScatterReportT> StripeWriter::relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request) {
   count_probe<"store.relayed_stripe">();
   selector_.add_load(relay, target);
+  CongestionWindow& upload_window = client_.get_upload_window();
+  const uint64_t size = request.payload.size();
+  co_await upload_window.admit_call(relay, request.message.stripe.stripe(), size);
   const TimePoint start = clock_.now();
-  Result<wire::ScatterReportT> report =
-      co_await client_.call<wire::ScatterReportT>(relay, request, generation_, 2 * kWriteTimeout).as_result();
+  const Duration min_delay = std::max(kMinStragglerDelay, from_seconds(request.message.straggler_seconds));
+  const auto open_call = std::make_shared<Ok>();
+  auto check = [this, relay, start, min_delay, weak_call = std::weak_ptr(open_call)] {
+    return check_relay_progress(relay, start, min_delay, weak_call);
+  };
+  Future<wire::ScatterReportT> call =
+      client_.call<wire::ScatterReportT>(relay, request, generation_, 2 * kWriteTimeout);
+  Result<wire::ScatterReportT> report = co_await supervise_future(*this, std::move(call), std::move(check)).as_result();
+  upload_window.finish_call(size, report ? std::optional(clock_.now() - start) : std::nullopt);
   selector_.remove_load(relay, target);
-  selector_.record_relay_latency(relay, clock_.now() - start);
   if (report) {
+    selector_.record_relay_latency(relay, clock_.now() - start);
     for (const wire::FragmentOutcome& outcome : report->outcomes) {
       if (outcome.error_code() == 0 && target.find_fragment_index(outcome.holder())) {
         client_.record_status(outcome.holder(), outcome.status());
@@ -284,6 +313,46 @@ Future<wire::ScatterReportT> StripeWriter::relay_stripe(NodeId relay, StripePlac
     }
   }
   co_return std::move(report);
+}
+
+Future<> StripeWriter::check_relay_progress(NodeId relay, TimePoint start, Duration min_delay,
+                                            std::weak_ptr<void> open_call) {
+  co_await sleep_for(clock_, std::max(kRelayCheckInterval, start + kRelayStragglerFactor * min_delay - clock_.now()));
+  // While the window grows, a stripe waits longer for this node's link than the completed ones have.
+  const Duration max_latency = kRelayStragglerFactor * std::max(stripe_latency_, client_.get_round_trip()) +
+                               from_seconds(get_straggler_seconds(false) / 2);
+  if (open_call.expired() || has_abandoned_relay_ || clock_.now() - start < max_latency) {
+    co_return Ok{};
+  }
+  count_probe<"store.straggling_relay">();
+  has_abandoned_relay_ = true;
+  selector_.exclude_relay(relay);
+  co_return make_error(ErrorCode::kTimeout, "node {} has not relayed a stripe within {:.3g} s", relay,
+                       to_seconds(clock_.now() - start));
+}
+
+Future<> StripeWriter::adopt_slow_rate() {
+  double rate = *window_.get_slow_rate();
+  if (clock_.now() >= slowdown_end_time_) {
+    const std::vector<NodeId> peers = list_probe_peers(SIZE_MAX);
+    // A freeze has no time for a probe.
+    if (peers.empty() || storage_.is_flush_urgent() || std::exchange(is_confirming_slowdown_, true)) {
+      co_return Ok{};
+    }
+    const double path_rate = *window_.get_path_rate();
+    const std::optional<double> link_rate =
+        co_await prober_.measure_sustained_rate(peers, count_spare_holders(), path_rate, false);
+    is_confirming_slowdown_ = false;
+    if (!link_rate || *link_rate > std::max(path_rate / kSlowLinkFactor, kSlowLinkFactor * rate)) {
+      co_return Ok{};
+    }
+    rate = window_.get_slow_rate().value_or(rate);
+    slow_link_rate_ = *link_rate;
+    slowdown_end_time_ = clock_.now() + kSlowdownLifetime;
+  }
+  count_probe<"store.slow_flush_sampled">();
+  window_.lower_path_rate(std::max(rate, slow_link_rate_ / kMaxLinkSharerCount));
+  co_return Ok{};
 }
 
 std::vector<wire::Location> StripeWriter::get_open_stripes() const {
@@ -343,6 +412,14 @@ std::vector<NodeId> StripeWriter::list_probe_peers(size_t max_count) {
   return peers;
 }
 
+size_t StripeWriter::count_spare_holders() const {
+  const size_t holder_count = selector_.list_own_holders().size();
+  if (holder_count >= kMaxDataCount + 2 * kMaxParityCount) {
+    return kMaxParityCount;
+  }
+  return holder_count > kMaxParityCount + 1 ? 1 : 0;
+}
+
 Future<> StripeWriter::probe_drain_rate() {
   co_await ping_own_holders();
   const std::optional<double> rate = co_await prober_.measure_rate(list_probe_peers(kProbePeerCount));
@@ -381,11 +458,7 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
   if (peers.empty() || !probed_link_rate_ || !(required_rate > 0)) {
     co_return Ok{};
   }
-  const size_t holder_count = selector_.list_own_holders().size();
-  // A stripe does without a straggler, unless it needs every holder.
-  const size_t spare_count = holder_count >= kMaxDataCount + 2 * kMaxParityCount ? kMaxParityCount
-                             : holder_count > kMaxParityCount + 1                ? 1
-                                                                                 : 0;
+  const size_t spare_count = count_spare_holders();
   const double amplification = get_link_amplification();
   const double path_rate = *window_.get_path_rate();
   const double link_rate = std::max(path_rate, is_path_shared_ ? get_probed_link_rate() : 0);

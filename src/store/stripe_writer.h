@@ -66,7 +66,13 @@ class StripeWriter : public AsyncScope {
   double get_straggler_seconds(bool is_relayed) const;
   std::optional<NodeId> choose_relay(const ScatterRequest& request);
   Future<wire::ScatterReportT> relay_stripe(NodeId relay, StripePlacement target, ScatterRequest request);
+  /// Waits until a stripe that `relay` got at `start` may be overdue, and fails if it is to be written again.
+  Future<> check_relay_progress(NodeId relay, TimePoint start, Duration min_delay, std::weak_ptr<void> open_call);
+  /// Lowers the path rate to that of a slow flush, once a probe has shown that the link is slow and did not just stall.
+  Future<> adopt_slow_rate();
   std::vector<NodeId> list_probe_peers(size_t max_count);
+  /// The holders that a stripe can do without, if they straggle.
+  size_t count_spare_holders() const;
   /// The bytes that cross this node's link for each byte that it stores without a relay.
   double get_link_amplification() const;
 
@@ -92,6 +98,15 @@ class StripeWriter : public AsyncScope {
   bool is_path_shared_ = false;
   /// Whether the last stripe spent most of its time elsewhere than at the disks.
   bool has_waited_for_link_ = false;
+  /// A decaying maximum over the completed stripes.
+  Duration stripe_latency_{};
+  /// Whether a relay's stripe was abandoned after the last completion. Until the next, this node's own link may be the
+  /// cause, and a further rewrite would only load it more.
+  bool has_abandoned_relay_ = false;
+  bool is_confirming_slowdown_ = false;
+  /// The rate of the last probe that confirmed a slow flush, and until when that holds.
+  double slow_link_rate_ = 0;
+  TimePoint slowdown_end_time_;
   std::optional<Epoch> epoch_;
   uint32_t sequence_ = 0;
   absl::btree_map<StripeId, wire::Location> open_stripes_;

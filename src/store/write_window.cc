@@ -96,6 +96,7 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
   reset_if_idle();
   if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
     sample_.reset();
+    busy_period_ = {.start = clock_.now()};
   }
   stripe_size_ = stripe_size;
   in_flight_bytes_ += byte_count;
@@ -119,11 +120,40 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   // Stripes that complete together find the window full only once, before the writer has refilled it.
   measure_path(completion, (is_window_full && reserved_bytes_ <= in_flight_bytes_) ||
                                2 * (in_flight_bytes_ + completion.byte_count) > get_size());
+  measure_busy_period(completion);
   raise_path_rate_to_throughput(completion.byte_count);
   if (unconfirmed_rate_ && in_flight_bytes_ + reserved_bytes_ == 0) {
     path_rate_ = std::exchange(unconfirmed_rate_, std::nullopt);
   }
   capacity_.notify_all();
+}
+
+void WriteWindow::measure_busy_period(const Completion& completion) {
+  Completion& total = busy_period_.total;
+  total.byte_count += completion.byte_count;
+  total.latency += completion.latency;
+  total.disk_latency += completion.disk_latency;
+  ++busy_period_.stripe_count;
+  slow_rate_.reset();
+  const Duration elapsed = clock_.now() - busy_period_.start;
+  if (!path_rate_ || elapsed < kMinSlowdownDuration) {
+    return;
+  }
+  // The stripes in flight may have crossed the link already.
+  const double max_rate = static_cast<double>(total.byte_count + in_flight_bytes_) / to_seconds(elapsed);
+  const bool has_waited_for_network =
+      total.latency - total.disk_latency > std::max(total.disk_latency, kTargetLatency * busy_period_.stripe_count);
+  if (!has_waited_for_network) {
+    busy_period_ = {.start = clock_.now()};
+  } else if (max_rate < kPathSlowdownFraction * *get_path_rate()) {
+    slow_rate_ = max_rate;
+  }
+}
+
+void WriteWindow::lower_path_rate(double bytes_per_second) {
+  path_rate_ = std::min(*path_rate_, bytes_per_second);
+  has_sampled_path_ = true;
+  slow_rate_.reset();
 }
 
 // A writer that waits for its compression never fills the window, and would otherwise keep a low rate for good.
@@ -190,6 +220,7 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
     unconfirmed_rate_.reset();
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;
     has_sampled_path_ = true;
+    busy_period_ = {.start = clock_.now()};
   }
   spdlog::debug(
       "wrote {:.2f} MB/s in {} stripes with a window of {} bytes; mean latency {:.0f} ms, {:.0f} at the disks",

@@ -59,6 +59,10 @@ class WriteWindow : public AsyncScope {
   void set_path_rate(double bytes_per_second) { path_rate_ = bytes_per_second; }
   /// Whether stripes have changed the path rate.
   bool has_sampled_path() const { return has_sampled_path_; }
+  /// The most that the latest flush has attained, if it has waited seconds for the network and stayed well below the
+  /// path rate. Stripes that were sized for that rate may be too few for a sample. But a stall looks the same.
+  std::optional<double> get_slow_rate() const { return slow_rate_; }
+  void lower_path_rate(double bytes_per_second);
 
  private:
   /// The completions of a period in which the window stayed full.
@@ -78,10 +82,18 @@ class WriteWindow : public AsyncScope {
     int64_t byte_count = 0;
   };
 
+  /// The completions since `start`, during which some stripe was always in flight.
+  struct BusyPeriod {
+    TimePoint start;
+    uint32_t stripe_count = 0;
+    Completion total;
+  };
+
   void reset_if_idle();
   uint64_t get_size() const;
   double get_sample_rate() const;
   void measure_path(const Completion& completion, bool is_window_full);
+  void measure_busy_period(const Completion& completion);
   void raise_path_rate_to_throughput(uint64_t completed_bytes);
 
   Clock& clock_;
@@ -99,6 +111,8 @@ class WriteWindow : public AsyncScope {
   Condition capacity_;
   std::optional<Sample> sample_;
   Throughput throughput_;
+  BusyPeriod busy_period_;
+  std::optional<double> slow_rate_;
   std::optional<double> path_rate_;
   /// That of a slow sample which is still short. It replaces `path_rate_` if the writes end first.
   std::optional<double> unconfirmed_rate_;
