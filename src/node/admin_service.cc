@@ -99,9 +99,15 @@ Future<wire::StatusReplyT> AdminService::get_status() {
   }
 
   const bool is_starting = replica_.find_own_member() == nullptr;
-  Future<bool> controller_check = bootstrap_.can_reach_most_controllers(kAnswerTimeout / 4);
+  // An election takes seconds, and may be running beyond a broken link. A restore would discard what it is about to
+  // save.
+  bool has_controllers = true;
+  if (!is_starting && replica_.get_record().mode != wire::Mode::kFrozen &&
+      replica_.get_leader_silence() >= kLeaderlessTimeout) {
+    has_controllers = co_await bootstrap_.can_reach_most_controllers(kAnswerTimeout);
+  }
+  // These probes may open a link to every member, so they follow those of the controllers.
   const std::vector<NodeId> live_nodes = co_await bootstrap_.list_live_nodes(kAnswerTimeout / 4);
-  const bool has_controllers = co_await std::move(controller_check);
   wire::StatusReplyT status = describe_record(replica_.get_record(), options_);
   for (const auto& node : status.nodes) {
     if (node->state != wire::NodeState::kDetached && !contains_node(live_nodes, node->id)) {
@@ -113,12 +119,16 @@ Future<wire::StatusReplyT> AdminService::get_status() {
     status.reason = bootstrap_.get_progress();
   } else if (status.state != wire::ClusterState::kFrozen) {
     status.state = wire::ClusterState::kDegraded;
-    status.reason = has_controllers ? "the cluster has no leader, and is choosing one: " + bootstrap_.get_progress()
-                                    : fmt::format(
-                                          "the cluster has no leader, since too few of the controllers ({}) answer; "
-                                          "bring them back, or run `floe "
-                                          "restore --without LIST`",
-                                          describe_nodes(replica_.get_record().controllers));
+    const Duration silence = replica_.get_leader_silence();
+    if (has_controllers || silence < kLeaderlessTimeout) {
+      status.reason = "the cluster has no leader, and is choosing one: " + bootstrap_.get_progress();
+    } else {
+      const bool has_election_failed = silence >= options_.node_timeout && bootstrap_.lacks_quorum();
+      status.reason =
+          fmt::format("the cluster has no leader, since too few of the controllers ({}) answer; bring them back{}",
+                      describe_nodes(replica_.get_record().controllers),
+                      has_election_failed ? ", or run `floe restore --without LIST`" : "");
+    }
   }
   co_return std::move(status);
 }
