@@ -79,6 +79,9 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "store.busy_set_skipped",
     "store.damaged_batch_header",
     "store.deferred_read",
+    "store.foreign_delay",
+    "store.slow_flush_sampled",
+    "store.straggling_relay",
     "store.zero_stripe",
 });
 

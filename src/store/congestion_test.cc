@@ -40,6 +40,7 @@ class CongestionTest : public testing::Test, public AsyncScope {
     }
   }
 
+  uint64_t get_probe_count(std::string_view name) { return get_probe_counts().at(name) - initial_probe_counts_[name]; }
   TimePoint get_time() { return cluster_->world.scheduler.now(); }
   void limit_uplink(size_t first, size_t end, uint64_t bytes_per_second, Duration queue_time) {
     cluster_->world.fabric.add_rack_uplink(make_node_range(first, end), bytes_per_second, queue_time);
@@ -48,6 +49,7 @@ class CongestionTest : public testing::Test, public AsyncScope {
   std::optional<SimulatedCluster> cluster_;
   std::vector<std::vector<WrittenStripe>> stripes_by_writer_;
   Duration max_round_trip_{};
+  std::map<std::string_view, uint64_t> initial_probe_counts_ = get_probe_counts();
 };
 
 /// The parameter is the rate of the slow port.
@@ -65,6 +67,7 @@ TEST_P(SlowIdleNodeTest, CostsNoMoreThanADeadOne) {
     const double dead_seconds = time_flush_without(true);
     EXPECT_LT(time_flush_without(false), dead_seconds + 1) << node_count << " nodes";
   }
+  EXPECT_GT(get_probe_count("store.straggling_relay"), 0);
 }
 
 /// The parameter is the depth of the uplink's queue in milliseconds.
@@ -102,6 +105,7 @@ TEST_F(CongestionTest, DelayThatTheFlushDoesNotCauseDoesNotStarveIt) {
   start_cluster(12, 25'000'000, 150'000'000);
   cluster_->world.fabric.get_options().jitter = 600ms;
   EXPECT_LT(time_flush({NodeId{1}}, 16 << 20), 80);  // The smallest window would need 300 s.
+  EXPECT_GT(get_probe_count("store.foreign_delay"), 0);
 }
 
 // L709
@@ -113,6 +117,7 @@ TEST_F(CongestionTest, OneSlowFlushLowersTheDrainRate) {
     cluster_->world.scheduler.run_for(3s);
     EXPECT_THAT(cluster_->get_store(6).get_drain_rate(), testing::DoubleNear(rate, rate / 4));
   }
+  EXPECT_GT(get_probe_count("store.slow_flush_sampled"), 0);
 }
 
 TEST_F(CongestionTest, InterruptedFlushDoesNotLowerTheDrainRate) {
