@@ -273,7 +273,7 @@ TEST_F(JobExecution, OneTaskYieldsWhileAnotherWaitsInACollective) {
   run_job({kNode1, kNode2});
   run_for(200ms);
   expect_completed(start_cut());
-  EXPECT_GT(get_probe_count("jobs.yield_withdrawn"), 0);
+  EXPECT_GT(get_probe_count("jobs.yield_deferred"), 0);
   cycle_power();
   EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
   EXPECT_EQ(load(kNode0, first_page), 300);

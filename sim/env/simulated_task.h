@@ -35,8 +35,9 @@ class SimulatedTask : public AsyncScope {
   uint32_t get_count() const { return static_cast<uint32_t>(process_.get_number(kTaskCountVariable)); }
   uint64_t get_step_index() const { return synchronizer_->get_step_index(); }
   bool should_yield() const {
-    synchronizer_->get_segment().get_slot(get_index()).yield_poll_time = process_.get_clock().now();
-    return synchronizer_->get_segment().get_header().should_yield;
+    TaskSegment::Slot& slot = synchronizer_->get_segment().get_slot(get_index());
+    slot.yield_poll_time = process_.get_clock().now();
+    return slot.should_yield;
   }
 
   Future<> wait_at_barrier();

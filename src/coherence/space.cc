@@ -17,7 +17,7 @@ Space::Space(wire::Router& router, wire::ClientDispatcher& clients, PageMapping&
       access_(pages_, cache_, loader_, owner_, requester_, grants_, regions_),
       copy_releaser_(router, generation, pages_, cache_, owner_, requester_, access_),
       predictor_(router, generation, pages_, cache_, access_),
-      streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_),
+      streamer_(router, generation, pages_, access_, regions_, working_sets_, writeback_, loader_),
       faults_(router.get_clock(), pages_, cache_, writeback_, access_, predictor_, working_sets_, unused_page_mover_),
       traffic_(router, clients, generation, pages_.traffic),
       memory_(router.get_clock(), clients, generation, mapping, access_),

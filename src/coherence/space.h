@@ -58,6 +58,7 @@ class Space : public AsyncScope {
   uint64_t get_resident_count() const { return cache_.get_resident_count(); }
   /// Whether an access waits for a page or an acknowledgement from another node.
   bool is_awaiting_peers() const { return requester_.get_awaited_page_count() > 0 || owner_.has_open_invalidations(); }
+  Duration get_longest_page_wait() const { return requester_.get_longest_wait(); }
   /// See PageLoader::preload_pages.
   Future<> preload_pages(Function<bool()> may_continue) { return loader_.preload_pages(std::move(may_continue)); }
   std::optional<TimePoint> get_last_bulk_transfer_time() const { return pages_.last_bulk_transfer_time; }

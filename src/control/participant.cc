@@ -261,6 +261,7 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
   report.owned_count = space_.get_owned_count();
   report.resident_count = space_.get_resident_count();
   report.is_awaiting_peers = space_.is_awaiting_peers();
+  report.page_wait_seconds = to_seconds(space_.get_longest_page_wait());
   report.is_loading_pages = space_.is_loading_pages();
   const MigrationProgress migration = store_.get_migration_progress();
   report.migration_stripe_count = migration.stripe_count;

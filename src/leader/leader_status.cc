@@ -121,6 +121,7 @@ Future<wire::StatusReplyT> Leader::get_status() {
   if (status.state != wire::ClusterState::kRestoring) {
     add_missing_jobs(context_.get_record(), jobs, status);
     add_job_waits(context_, status);
+    add_stop_times(context_, status);
   }
   std::erase_if(status.jobs, [](const auto& job) { return job->is_removed; });
   co_return std::move(status);

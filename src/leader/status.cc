@@ -93,6 +93,16 @@ void add_disk_reports(const LeaderContext& context, const LastCuts& cuts, wire::
   }
 }
 
+/// The time to read every page that its owner lacks in memory. It is taken to be that of writing them.
+Duration predict_reload_time(const LeaderContext& context) {
+  PageCounts page_counts;
+  for (const NodeId node : list_participants(context.get_record())) {
+    const wire::NodeReportT& report = context.monitor.get_report(node);
+    page_counts[node] = report.owned_count - std::min(report.resident_count, report.owned_count);
+  }
+  return predict_flush_time_of(context, page_counts) - predict_fixed_flush_time(context);
+}
+
 bool are_files_synced(const LeaderContext& context, const wire::StoredCutT& cut) {
   return cut.generation == context.get_record().generation &&
          std::ranges::all_of(cut.unsynced_file_nodes, [&](NodeId node) {
@@ -178,6 +188,7 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     node->disk_problem = report.disk_problem;
     node->disk_failure = report.disk_failure;
     node->task_count = report.task_count;
+    node->page_wait_seconds = report.page_wait_seconds;
     node->battery_charge = report.power ? report.power->battery_charge : -1;
     status.dirty_bytes += node->dirty_bytes;
     status.write_stall_seconds += report.stall_seconds;
@@ -196,10 +207,27 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
     status.predicted_degraded_freeze_seconds = to_seconds(predict_degraded_freeze_time(context, added_credit));
     status.throttle = find_throttle(context);
     status.space_risk = describe_space_risk(context);
-    const Duration deadline = get_cluster_deadline(context);
-    const Duration total_time = deadline - get_report_margin(deadline);
-    status.may_cut_mid_step = predict_boundary_wait(context) + get_freeze_reserve(context, total_time) > total_time;
   }
+}
+
+void add_stop_times(const LeaderContext& context, wire::StatusReplyT& status) {
+  if (context.get_record().mode != wire::Mode::kRunning) {
+    return;
+  }
+  double added_seconds = 0;
+  for (const auto& job : status.jobs) {
+    added_seconds = std::max(added_seconds, job->exit_seconds);
+  }
+  if (std::ranges::any_of(status.jobs, &wire::JobSummaryT::may_reload_in_step)) {
+    added_seconds += to_seconds(predict_reload_time(context));
+  }
+  status.predicted_freeze_seconds += added_seconds;
+  status.predicted_degraded_freeze_seconds += added_seconds;
+  const Duration deadline = get_cluster_deadline(context);
+  const Duration total_time = deadline - get_report_margin(deadline);
+  status.may_cut_mid_step =
+      predict_boundary_wait(context) + from_seconds(added_seconds) + get_freeze_reserve(context, total_time) >
+      total_time;
 }
 
 void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported_jobs, wire::StatusReplyT& status) {

@@ -15,6 +15,10 @@ void add_reports(const LeaderContext& context, const PageCounts& added_credit, w
 /// `reported_jobs`, which has the copies of other nodes, or else from the last cut.
 void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported_jobs, wire::StatusReplyT& status);
 
+/// Adds to the prediction what the `jobs` of `status` need besides a step: the reload of pages, and the exit that
+/// closes files. Sets `may_cut_mid_step`.
+void add_stop_times(const LeaderContext& context, wire::StatusReplyT& status);
+
 /// Allows in `reply` for the disks that are silent, or have been emptied or found damaged since its cut was saved.
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply);
 

@@ -1,4 +1,4 @@
-floe_add_library(floe_mpi floe_client floe_linux)
+floe_add_library(floe_mpi floe_client floe_jobs floe_linux)
 
 # The programs that load it are not built with a sanitizer.
 add_library(floe_preload MODULE preload_main.cc)

@@ -241,7 +241,7 @@ void Agent::poll_processes() {
   }
   if (const uint64_t call_count = get_call_count(); call_count != last_call_count_) {
     if (std::exchange(last_call_count_, call_count) > 0) {  // The start of the program is no step.
-      call_estimator_.record_step_end(get_time());
+      call_estimator_.record_step_end(get_time(), call_count);
     }
     call_estimator_.record_step_start(get_time());
   }

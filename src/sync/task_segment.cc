@@ -56,6 +56,25 @@ wire::TaskPosition TaskSegment::load_position(uint32_t task_index) const {
   return unpack_position(task_index, slots_[task_index].position);
 }
 
+bool TaskSegment::is_yield_deferred(uint64_t step_index, uint64_t wait_count) const {
+  return wait_count < header_->min_wait_count && step_index == header_->deferred_step_index;
+}
+
+bool TaskSegment::is_yield_requested(uint32_t task_index) const {
+  return header_->should_yield &&
+         !is_yield_deferred(load_position(task_index).step_index(), slots_[task_index].wait_count);
+}
+
+// The check after each store undoes one that the other side has overtaken. A task that overwrites the memory could make
+// it fail for ever.
+void TaskSegment::update_yield_flag(uint32_t task_index) const {
+  constexpr int kMaxStoreCount = 4;
+  std::atomic<bool>& flag = slots_[task_index].should_yield;
+  for (int count = 0; count < kMaxStoreCount && flag != is_yield_requested(task_index); ++count) {
+    flag = is_yield_requested(task_index);
+  }
+}
+
 void TaskSegment::store_position(wire::TaskPosition position) const {
   slots_[position.task_index()].position = pack_position(position);
 }

@@ -50,6 +50,10 @@ class TaskSegment {
     /// Increases while the job's pages move between nodes. The node predicts those moves from the steps and the
     /// collectives that it takes part in.
     std::atomic<uint64_t> page_event_count;
+    /// A task in step `deferred_step_index` does not see `should_yield` while its `wait_count` is below
+    /// `min_wait_count`. So it first joins the call in which other tasks wait for it.
+    std::atomic<uint64_t> deferred_step_index;
+    std::atomic<uint64_t> min_wait_count;
 
     // Written by both.
     alignas(SharedMemory::kAlignment) std::atomic<bool> have_channels_changed;
@@ -107,6 +111,10 @@ class TaskSegment {
     std::atomic<uint64_t> neighbor_barrier_count;
     /// The node increases it before it reads the task's output.
     std::atomic<uint64_t> output_read_count;
+    /// The collectives, neighbour barriers and exchanges that the task has entered in its present step.
+    std::atomic<uint64_t> wait_count;
+    /// The result of floe_should_yield. Both sides keep it equal to `is_yield_requested`.
+    std::atomic<bool> should_yield;
   };
 
   static size_t compute_size(const wire::SegmentLayoutT& layout);
@@ -135,6 +143,13 @@ class TaskSegment {
   std::optional<uint32_t> find_awaited_neighbor(std::span<const uint32_t> neighbors, uint64_t step_index) const;
   /// The lowest step that a task may not begin, whatever its neighbours do.
   uint64_t load_blocked_step() const;
+
+  /// Whether the request to yield does not yet apply to a task in `step_index` with that `wait_count`.
+  bool is_yield_deferred(uint64_t step_index, uint64_t wait_count) const;
+  /// Whether the header asks a local task to yield.
+  bool is_yield_requested(uint32_t task_index) const;
+  /// Copies that to the task's slot. Call it after a change of the request, or of the task's step or `wait_count`.
+  void update_yield_flag(uint32_t task_index) const;
 
   /// Makes a local task wait in a collective. `values` has at most kMaxCollectiveValueCount of its `value_count`
   /// values.

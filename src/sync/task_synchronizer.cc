@@ -85,6 +85,11 @@ void TaskSynchronizer::advance_phase_inside_step() {
   ++wait_count_;
 }
 
+void TaskSynchronizer::record_wait() const {
+  add_to_counter(slot_.wait_count, 1);
+  segment_.update_yield_flag(position_.task_index());
+}
+
 void TaskSynchronizer::publish_position(wire::TaskPosition position) {
   position_ = position;
   segment_.store_position(position);
@@ -98,9 +103,11 @@ void TaskSynchronizer::notify_node_if(bool is_needed) const {
 
 void TaskSynchronizer::end_step() {
   previous_wait_count_ = std::exchange(wait_count_, 0);
+  slot_.wait_count.store(0, std::memory_order_release);
   add_to_counter(slot_.step_count, 1);
   add_to_counter(slot_.phase, 1);
   publish_position(advance_step(position_, TaskState::kWaiting));
+  segment_.update_yield_flag(position_.task_index());
   segment_.wake_tasks(local_neighbor_mask_);
   const TaskSegment::Header& header = segment_.get_header();
   const bool is_arrival_due = header.released_step != TaskSegment::kNoLimit && segment_.complete_round_if_arrived();
@@ -151,14 +158,15 @@ bool TaskSynchronizer::awaits_neighbor() {
 }
 
 void TaskSynchronizer::yield_step() {
-  if (segment_.get_header().should_yield) {
+  segment_.update_yield_flag(position_.task_index());
+  if (segment_.is_yield_requested(position_.task_index())) {
     publish_position(with_state(position_, TaskState::kYielded));
     notify_node_if(true);
   }
 }
 
 bool TaskSynchronizer::is_step_allowed() const {
-  return position_.state() == TaskState::kYielded ? !segment_.get_header().should_yield
+  return position_.state() == TaskState::kYielded ? !segment_.is_yield_requested(position_.task_index())
                                                   : get_step_index() < segment_.load_blocked_step();
 }
 
@@ -204,6 +212,7 @@ void TaskSynchronizer::enter_neighbor_barrier() {
   publish_position({get_step_index(), position_.task_index(), position_.state(),
                     make_barrier_tag(position_.barrier_tag() + 1, slot_.collective_count)});
   add_to_counter(slot_.neighbor_barrier_count, 1);
+  record_wait();
   segment_.wake_tasks(local_neighbor_mask_);
   if (has_remote_neighbor_) {
     segment_.get_memory().notify_node();
@@ -233,6 +242,7 @@ TaskSynchronizer::Status TaskSynchronizer::poll_neighbor_barrier() {
 void TaskSynchronizer::enter_collective(wire::CollectiveKind kind, uint64_t value_count,
                                         std::span<const double> values) {
   add_to_counter(slot_.collective_count, 1);
+  record_wait();
   collective_signature_ = {value_count, kind, get_step_index()};
   collective_values_ = values;
   is_in_direct_round_ = is_collective_direct();
@@ -335,6 +345,7 @@ Result<> TaskSynchronizer::enter_exchange(std::span<const Transfer> sends, std::
       channels_.require_channel({neighbor});  // For the signals.
     }
   }
+  record_wait();
   exchange_.begin_call(get_step_index(), sends, receives);
   return Ok{};
 }

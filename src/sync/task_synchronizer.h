@@ -78,6 +78,7 @@ class TaskSynchronizer {
   Status get_waiting_status() const { return segment_.get_header().is_closed ? Status::kClosed : Status::kPending; }
   bool is_step_allowed() const;
   void advance_phase_inside_step();
+  void record_wait() const;
   void publish_position(wire::TaskPosition position);
   void notify_node_if(bool is_needed) const;
   /// Returns whether every remote neighbour has been sent this task's position, so that the node need not send it.

@@ -11,6 +11,9 @@
 namespace floe::cli {
 namespace {
 
+/// A freeze waits for the open page requests, and an answer normally takes milliseconds.
+constexpr double kMaxPageWaitSeconds = 5;
+
 const char* get_source_name(const wire::UpsReportT& ups) {
   return ups.is_on_battery ? "battery" : ups.status.empty() || ups.is_silent ? "unknown" : "mains";
 }
@@ -70,6 +73,42 @@ std::string describe_save_risk(const wire::StatusReplyT& status) {
   return "";
 }
 
+/// Returns a clause that names what a job needs besides a step, or an empty string.
+std::string describe_stop_time(const wire::StatusReplyT& status) {
+  const auto slowest = std::ranges::max_element(status.jobs, {}, &wire::JobSummaryT::exit_seconds);
+  if (slowest != status.jobs.end() && (*slowest)->exit_seconds >= 1) {
+    const wire::JobSummaryT& job = **slowest;
+    return fmt::format("; job {} may need {:.0f} s to exit and close its files{}", job.name, job.exit_seconds,
+                       job.exit_need == wire::ExitNeed::kUnknown ? ", and `floe checkpoint` shows whether it must"
+                       : job.is_exit_measured                    ? ""
+                                                                 : ", until a freeze has measured that");
+  }
+  const auto reloading = std::ranges::find_if(status.jobs, &wire::JobSummaryT::may_reload_in_step);
+  return reloading == status.jobs.end()
+             ? ""
+             : fmt::format("; job {} is in its first step since its restart, and may have to reload its pages",
+                           (*reloading)->name);
+}
+
+/// Returns why the prediction cannot be trusted, or an empty string.
+std::string describe_missing_evidence(const wire::StatusReplyT& status) {
+  for (const auto& node : status.nodes) {
+    if (node->page_wait_seconds > kMaxPageWaitSeconds) {
+      return fmt::format("a page request of node {} has had no answer for {:.0f} s, and a freeze may wait for it",
+                         node->id, node->page_wait_seconds);
+    }
+  }
+  const auto killed = std::ranges::find(status.jobs, wire::ExitNeed::kKilled, &wire::JobSummaryT::exit_need);
+  if (killed != status.jobs.end()) {
+    return fmt::format("job {} did not close its files when a freeze last ended its processes", (*killed)->name);
+  }
+  const auto unmeasured = std::ranges::find_if(status.jobs, &wire::JobSummaryT::is_step_unmeasured);
+  return unmeasured == status.jobs.end()
+             ? ""
+             : fmt::format("job {} has not yet ended a step or yielded, so it may not stop in time",
+                           (*unmeasured)->name);
+}
+
 /// Returns why a freeze might fail, come too late, not be requested or have no recent cut to fall back on, or an empty
 /// string.
 std::string describe_freeze_risk(const wire::StatusReplyT& status) {
@@ -89,13 +128,13 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
     return status.space_risk;
   }
   if (status.predicted_freeze_seconds > status.deadline_seconds) {
-    return "a freeze would take longer than the power lasts";
+    return "a freeze would take longer than the power lasts" + describe_stop_time(status);
   }
   if (std::string risk = describe_save_risk(status); !risk.empty()) {
     return risk;
   }
   if (status.may_cut_mid_step) {
-    return "a freeze could not wait for the end of a job's step";
+    return "a freeze could not wait for the end of a job's step" + describe_stop_time(status);
   }
   if (std::string risk = describe_missing_protection(get_power_summary(status));
       !risk.empty() && status.state != wire::ClusterState::kFreezing) {
@@ -112,7 +151,8 @@ std::string describe_freeze_risk(const wire::StatusReplyT& status) {
     return fmt::format("no cut survives the loss of rack {} until its fragments have moved to other usable disks",
                        make_printable(status.exposed_rack));
   }
-  return status.overdue_checkpoint_reason;
+  return status.overdue_checkpoint_reason.empty() ? describe_missing_evidence(status)
+                                                  : status.overdue_checkpoint_reason;
 }
 
 std::string format_crash_cost(const wire::StatusReplyT& status) {

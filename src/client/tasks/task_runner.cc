@@ -140,7 +140,7 @@ Result<> TaskRunner::open_segment(const wire::JoinGroupReplyT& reply) {
   header_address_ = header;
   slot_ = reinterpret_cast<TaskSegment::Slot*>(static_cast<std::byte*>(header) +
                                                TaskSegment::get_slot_offset(task_.task_index));
-  yield_flag_ = &static_cast<const TaskSegment::Header*>(header)->should_yield;
+  yield_flag_ = &slot_.load()->should_yield;
   is_restartable_ = reply.is_restartable;
   task_.client->mapping->get_revocations().forget_requests();
   const size_t core_count = count_node_cores(task_.client->connection->get_socket());

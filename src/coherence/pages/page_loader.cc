@@ -114,6 +114,7 @@ void PageLoader::read_ahead(PageRun window) {
 }
 
 Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
+  preload_start_time_ = clock_.now();
   uint64_t stripe_page_count = 0;
   for (PageRun rest = kWholeSpace; rest.count > 0;) {
     co_await pages_.yield_turn();
@@ -137,7 +138,16 @@ Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
     load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount), spare_count / 2);
     stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
   }
+  preload_start_time_.reset();
   co_return Ok{};
+}
+
+bool PageLoader::is_preload_longer_than(Duration duration) const {
+  const uint64_t owned_count = pages_.table.get_owned_count();
+  const uint64_t loaded_count = std::min(cache_.get_resident_count(), owned_count);
+  return preload_start_time_ &&
+         to_seconds(clock_.now() - *preload_start_time_) * static_cast<double>(owned_count - loaded_count) >=
+             to_seconds(duration) * static_cast<double>(loaded_count);
 }
 
 void PageLoader::queue_load(PageRun run) {

@@ -27,6 +27,8 @@ class PageLoader : public AsyncScope {
   /// Loads all owned pages, a few stripes at a time and only while few other loads are open. It ends early once the
   /// frames near their limit, or `may_continue` returns false.
   Future<> preload_pages(Function<bool()> may_continue);
+  /// Whether `preload_pages` runs, and at its rate so far needs `duration` or more for the rest.
+  bool is_preload_longer_than(Duration duration) const;
   /// Loads the stored pages of `run` after those of the earlier calls, and before those of `preload_pages`.
   void queue_load(PageRun run);
   /// While it is paused, the queued runs are discarded.
@@ -67,6 +69,7 @@ class PageLoader : public AsyncScope {
   uint64_t loading_count_ = 0;  ///< The pages of the open reads.
   Condition load_ended_;
   std::optional<TimePoint> last_read_time_;
+  std::optional<TimePoint> preload_start_time_;  ///< Set while `preload_pages` runs.
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.

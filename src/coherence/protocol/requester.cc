@@ -131,8 +131,7 @@ Blocker Requester::request_copies(PageRun window, Urgency urgency) {
       .frame_count = run.count,
       .read_target = guess == NodeId::kNone || pages_.departed_nodes.contains(guess) ? home : guess,
       .read_id = ++last_read_id_,
-      .is_prefetch = urgency == Urgency::kPrefetch,
-      .read_start_time = clock_.now()};
+      .is_prefetch = urgency == Urgency::kPrefetch};
   open_request(request, Awaiting::kReadGrant);
   send_read_request(request);
   return Blocker::kPage;
@@ -239,9 +238,17 @@ void Requester::open_request(const OpenRequest& request, Awaiting awaiting) {
   awaited_page_count_ += request.frame_count;
   pages_.dirty.charge(request.credit_count);
   pages_.table.set_awaiting(request.run, awaiting);
-  open_requests_.emplace(request.run.first, request);
+  open_requests_.emplace(request.run.first, request).first->second.start_time = clock_.now();
   const Access access = awaiting == Awaiting::kReadGrant ? Access::kRead : Access::kWrite;
   ++incomplete_count_by_access_[static_cast<size_t>(access)];
+}
+
+Duration Requester::get_longest_wait() const {
+  TimePoint start_time = clock_.now();
+  for (const auto& [first_page, request] : open_requests_) {
+    start_time = request.is_prefetch ? start_time : std::min(start_time, request.start_time);
+  }
+  return clock_.now() - start_time;
 }
 
 Requester::OpenRequest Requester::close_request(PageIndex first, Awaiting awaiting) {
@@ -266,10 +273,10 @@ void Requester::install_copies(NodeId owner, const wire::WithPayload<wire::ReadG
   count_completion(Access::kRead);
   const TimePoint now = clock_.now();
   hints_.record_grant(run.first, owner, now);
-  if (now - request.read_start_time >= kCongestedReadLatency) {
+  if (now - request.start_time >= kCongestedReadLatency) {
     congestion_end_time_ = now + kCongestedReadLatency;
   } else if (grant.message.is_congested) {
-    congestion_end_time_ = std::max(congestion_end_time_, now + (now - request.read_start_time));
+    congestion_end_time_ = std::max(congestion_end_time_, now + (now - request.start_time));
   }
   if (request.is_invalidated) {
     count_probe<"coherence.prefetch_invalidated">();

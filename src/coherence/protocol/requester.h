@@ -47,6 +47,9 @@ class Requester : public AsyncScope {
   /// The pages whose contents the open requests await.
   uint64_t get_awaited_page_count() const { return awaited_page_count_; }
 
+  /// The age of the oldest open request that is no prefetch of read copies, or 0.
+  Duration get_longest_wait() const;
+
   /// `observer` is called before the copies of an invalidated run are dropped.
   void set_invalidation_observer(Function<void(PageRun)> observer) { on_invalidation_ = std::move(observer); }
 
@@ -72,7 +75,7 @@ class Requester : public AsyncScope {
     bool is_invalidated = false;
     std::function<void(PageRun)> on_granted;
     std::function<bool()> is_cancelled;  ///< Set for a discard.
-    TimePoint read_start_time;
+    TimePoint start_time;                ///< Set by `open_request`.
   };
 
   Blocker request_copies(PageRun window, Urgency urgency);

@@ -17,6 +17,7 @@ constexpr Duration kBlockedRetryDelay = 2ms;
 constexpr Duration kEagerFlushDeferral = 1s;
 /// A freeze always waits for a step boundary for twice this fraction of its deadline.
 constexpr double kMaxStepDelayFraction = 0.05;
+constexpr Duration kPreloadPollInterval = 10ms;
 constexpr Duration kMaxReplyDelay = 1s;
 /// With fewer, PageAccess prefetches no run.
 constexpr uint64_t kMinFreeFrameCount = 4 * kMaxRunPageCount;
@@ -35,14 +36,16 @@ std::vector<PageRun> clip_runs(const std::vector<PageRun>& runs, PageRun range) 
 }  // namespace
 
 PageStreamer::PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
-                           const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback)
+                           const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback,
+                           const PageLoader& loader)
     : messenger_(router, generation),
       clock_(router.get_clock()),
       pages_(pages),
       access_(access),
       regions_(regions),
       working_sets_(working_sets),
-      writeback_(writeback) {
+      writeback_(writeback),
+      loader_(loader) {
   messenger_.receive<wire::StreamTaskPagesT>(
       [this](NodeId /*home*/, const auto& message) { handle_stream_message(message); });
   messenger_.serve<wire::WaitForTaskPagesRequestT>(
@@ -261,6 +264,12 @@ Future<> PageStreamer::wait_for_pages(uint64_t job_id, bool is_old_host) {
     start_streams(std::move(deferred.mapped())).detach();
   }
   const TimePoint reply_time = clock_.now() + kMaxReplyDelay;
+  while (!is_old_host && loader_.is_preload_longer_than(from_seconds(kMaxStepDelayFraction * to_seconds(deadline_)))) {
+    if (clock_.now() >= reply_time) {
+      co_return make_error(ErrorCode::kBusy, "node {} is still preloading its pages", messenger_.get_self());
+    }
+    co_await sleep_for(clock_, kPreloadPollInterval);
+  }
   while (planned_job_ids_.contains(job_id) || must_job_wait(job_id)) {
     if (clock_.now() >= reply_time) {
       co_return make_error(ErrorCode::kBusy, "node {} is still streaming the pages of job {}", messenger_.get_self(),

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coherence/pages/page_access.h"
+#include "coherence/pages/page_loader.h"
 #include "coherence/traffic/working_sets.h"
 #include "wire/placement.fbs.h"
 
@@ -14,11 +15,12 @@ namespace floe {
 /// The old host names the pages in batches, of which a fixed number are open, and the new host prefetches them with
 /// ordinary requests. The old host *delegates* the batches that have failed, or that its detach has no time for: the
 /// new host then fetches copies of their pages by itself, from wherever they are. The job stays at its boundary while
-/// the rest of a stream would take more than a small part of a freeze's deadline.
+/// the rest of a stream, or of the preload after a restore, would take more than a small part of a freeze's deadline.
 class PageStreamer : public AsyncScope {
  public:
   PageStreamer(wire::Router& router, Generation generation, LocalPages& pages, PageAccess& access,
-               const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback);
+               const RegionMap& regions, const WorkingSets& working_sets, Writeback& writeback,
+               const PageLoader& loader);
 
   /// Pages of a job become owned by this node only once `may_write(job_id, page)` returns true.
   void set_write_gate(Function<bool(uint64_t, PageIndex)> may_write) { may_write_ = std::move(may_write); }
@@ -81,6 +83,7 @@ class PageStreamer : public AsyncScope {
   const RegionMap& regions_;
   const WorkingSets& working_sets_;
   Writeback& writeback_;
+  const PageLoader& loader_;
   Function<bool(uint64_t, PageIndex)> may_write_ = [](uint64_t /*job_id*/, PageIndex /*page*/) { return false; };
   std::map<uint64_t, Plan> deferred_plan_by_job_;
   std::deque<Batch> queued_batches_;

@@ -32,7 +32,8 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       reader_timer_(clock),
       yield_schedule_(
           clock, [this](bool should_yield) { send_yield_request(should_yield); },
-          [this] { return progress_.has_yielded_task(runtime_.yield_sequence); }),
+          [this] { return progress_.has_yielded_task(runtime_.yield_sequence); },
+          [this] { return defer_yield_request(); }),
       placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this),
               [this] { request_rebalance(); }) {
   if (const auto stored = std::move(record_.output)) {
@@ -156,6 +157,7 @@ void Job::stop_job(bool is_yielded) {
   step_timer_.record_stop(clock_.now(), is_yielded);
   runtime_.is_stopped = true;
   runtime_.is_yielded = is_yielded;
+  runtime_.is_in_first_step &= !is_yielded;
   runtime_.is_stop_requested = false;
   if (record_.request->replaces_processes) {  // Each assignment of such a job ends its processes.
     runtime_.needs_launch = true;
@@ -198,8 +200,9 @@ Future<> Job::run_cut_callbacks(bool must_start) {
 bool Job::is_awaiting_processes() const {
   if (is_starting_tasks_) {
     const bool must_pause = runtime_.is_pause_requested && !runtime_.is_yielded;
-    return start_timer_.is_pending() || !(must_pause || runtime_.is_rebalance_requested ||
-                                          (home_.is_holding_job(*record_.request) && must_close_files()));
+    return start_timer_.is_pending() ||
+           !(must_pause || runtime_.is_rebalance_requested || (!record_.is_moving && has_unhosted_task()) ||
+             (home_.is_holding_job(*record_.request) && must_close_files()));
   }
   // A callback's floe_discard waits for the thaw, so a detach from a frozen cluster ends its process instead.
   return runtime_.are_callbacks_running &&
@@ -248,7 +251,7 @@ void Job::advance_stopped_job() {
     if (runtime_.needs_launch && (!launch_check_expiry_ || clock_.now() > *launch_check_expiry_)) {
       return assign_hosts().detach();
     }
-    if (record_.is_moving) {
+    if (record_.is_moving || is_relaunching()) {
       start_moved_tasks().detach();
     } else if (must_measure_saved_files()) {
       if (!is_measuring_save_) {
@@ -459,7 +462,8 @@ wire::JobSummaryT Job::get_summary() const {
     summary.steps_per_second = step_seconds > 0 ? std::min(rank_step_rate_, 1 / step_seconds) : rank_step_rate_;
   }
   summary.seconds_since_step = to_seconds(clock_.now() - progress_time_);
-  if (is_awaiting_pages_) {
+  add_stop_times(summary);
+  if (is_awaiting_pages_ && !(runtime_.is_in_first_step && runtime_.streaming_nodes.empty())) {
     summary.wait_cause = wire::JobWaitCause::kMovedPages;
     summary.awaited_nodes = runtime_.streaming_nodes.empty() ? runtime_.fetching_nodes : runtime_.streaming_nodes;
   }
@@ -469,6 +473,7 @@ wire::JobSummaryT Job::get_summary() const {
 
 wire::JobRecordT Job::copy_record(size_t max_output_size, uint64_t output_offset) const {
   wire::JobRecordT record = record_;
+  record.stop_estimate = get_stop_estimate();
   record.output = std::make_unique<wire::StoredOutputT>(output_.to_stored(max_output_size, output_offset));
   return record;
 }

@@ -303,8 +303,16 @@ class Job : public AsyncScope {
   void update_step_limit();
   void stop_at_common_step(const std::optional<ProgressSummary>& summary);
   void send_step_limit(LimitState state, uint64_t step_limit);
-  void send_yield_request(bool should_yield);
+  void send_yield_request(bool should_yield, YieldDeferral deferral = {});
+  /// As in YieldSchedule.
+  bool defer_yield_request();
   void stop_if_yielded();
+
+  // job_stop_times.cc: what the status must know of the time that the job needs to stop.
+  /// From the last report of each host, or else from the record.
+  wire::StopEstimate get_stop_estimate() const;
+  void record_exit_need(bool needs_exit);
+  void add_stop_times(wire::JobSummaryT& summary) const;
 
   // job_assignment.cc: placement.
   void set_hosts(const std::vector<NodeId>& hosts);
@@ -317,8 +325,13 @@ class Job : public AsyncScope {
   /// Sends the placement in the record to the old and the new hosts. An ending job has no new hosts.
   /// The processes of `closing_tasks` end, and are replaced before the next release.
   Future<> assign_hosts(std::vector<uint32_t> closing_tasks = {});
-  /// Starts the new processes of moved tasks while the job stays stopped, so that a failure to start loses no work.
+  /// Whether new processes continue tasks that have all called floe_run_task before, as after a restore or a pause.
+  bool is_relaunching() const;
+  /// Starts the new processes of moved or relaunched tasks while the job stays stopped, so that a freeze finds it at
+  /// its boundary, and a failure to start after a move loses no work.
   Future<> start_moved_tasks();
+  /// For tasks that have not moved. It has no timeout, since their start may read any number of pages from the disks.
+  Future<> relaunch_tasks(NodeId host, wire::StartTasksRequestT request);
   /// Removes from `runtime_.streaming_nodes`, or else `fetching_nodes`, those that have few pages left or do not
   /// answer. A step that waits for many pages could not end in time for a freeze.
   Future<> wait_for_moved_pages();
@@ -500,6 +513,8 @@ class Job : public AsyncScope {
   TimePoint progress_time_ = clock_.now();
   uint64_t release_step_index_ = record_.step_index;
   StepTimer step_timer_;
+  /// Those that the hosts have reported since the last assignment.
+  absl::btree_map<NodeId, wire::StopEstimate> stop_estimates_;
   YieldSchedule yield_schedule_;
   ProgressTable progress_;
   JobPlacer placer_;

@@ -180,6 +180,10 @@ Future<> Job::place_job() {
       record_.is_moving |= (*tasks)[index].node() != record_.tasks[index].node() && has_task_started(record_, index);
     }
     record_.tasks = *std::move(tasks);
+    if (hosts_.empty() && !record_.saves && (record_.step_index > 0 || !record_.started_tasks.empty())) {
+      runtime_.is_in_first_step = true;
+      runtime_.fetching_nodes = planned_hosts_;  // They may be preloading.
+    }
     assign_hosts().detach();
   } else {
     placer_.release_lock();
@@ -215,6 +219,9 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   }
   Assignments assignments = is_ending() ? Assignments() : build_assignments(record_);
   const std::vector<NodeId> new_hosts = list_keys(assignments);
+  record_.stop_estimate = get_stop_estimate();
+  stop_estimates_.clear();
+  const TimePoint start_time = clock_.now();
   for (const NodeId host : new_hosts) {
     hosts_.try_emplace(host, 0);
   }
@@ -238,6 +245,7 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
     assignment.location_version = location != nullptr ? location->version : 0;
     assignment.file_version = file_version;
     assignment.continued_files = record_.continued_files;
+    assignment.stop_estimate = record_.stop_estimate;
     std::ranges::copy_if(closing_tasks, std::back_inserter(assignment.closing_tasks), [&](uint32_t index) {
       return index < record_.tasks.size() && record_.tasks[index].node() == host;
     });
@@ -255,6 +263,8 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   is_assigning_ = false;
   launch_check_expiry_ = clock_.now() + kLaunchCheckLifetime;
   if (!closing_tasks.empty()) {
+    record_.exit_need = unflushed_files_.empty() ? wire::ExitNeed::kNeeded : wire::ExitNeed::kKilled;
+    record_.exit_seconds = unflushed_files_.empty() ? to_seconds(clock_.now() - start_time) : -1;
     runtime_.needs_launch = record_.is_moving = true;
     launch_check_expiry_.reset();
   }
@@ -269,6 +279,25 @@ Future<> Job::assign_hosts(std::vector<uint32_t> closing_tasks) {
   record_location().detach();
   update_home_candidates();
   advance_job();
+  co_return Ok{};
+}
+
+bool Job::is_relaunching() const {
+  const auto has_started = [this](uint32_t index) {
+    return is_task_done(record_.tasks[index]) || has_task_started(record_, index);
+  };
+  // The start of any other process is part of its step.
+  return runtime_.needs_launch && !record_.saves &&
+         (runtime_.is_in_first_step || !record_.request->replaces_processes) &&
+         std::ranges::all_of(std::views::iota(size_t{0}, record_.tasks.size()), has_started);
+}
+
+Future<> Job::relaunch_tasks(NodeId host, wire::StartTasksRequestT request) {
+  const uint64_t assignment_count = assignment_count_;
+  const Result<> result = co_await call_host(host, std::move(request)).as_result();
+  if (!result && assignment_count == assignment_count_) {
+    fail_job(result.error().message);
+  }
   co_return Ok{};
 }
 
@@ -290,7 +319,8 @@ Future<> Job::start_moved_tasks() {
   std::vector<Future<>> replies;
   replies.reserve(hosts.size());
   for (const NodeId host : hosts) {
-    replies.push_back(with_timeout(clock_, call_host(host, request), timeout));
+    replies.push_back(record_.is_moving ? with_timeout(clock_, call_host(host, request), timeout)
+                                        : relaunch_tasks(host, request));
   }
   std::string failure_reason;
   bool has_timed_out = false;

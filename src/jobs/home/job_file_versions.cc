@@ -95,6 +95,7 @@ Future<wire::ListOpenFilesReplyT> Job::list_open_files(bool must_flush, Duration
     add_named_files(files.flushed_paths, reply.flushed_paths);
     files.is_restart_destructive |= reply.is_restart_destructive;
     files.may_have_buffers |= reply.may_have_buffers;
+    files.needs_exit |= reply.needs_exit;
   }
   co_return std::move(files);
 }
@@ -121,6 +122,7 @@ Future<> Job::close_files() {
   if (files && round == runtime_.round && assignment_count == assignment_count_ && !is_assigning() && !is_ending() &&
       was_starting_tasks == is_starting_tasks_ && home_.is_holding_job(*record_.request)) {
     file_closing_ = must_skip ? FileClosing::kSkipped : FileClosing::kDone;
+    record_exit_need(files->needs_exit);
     if (!must_skip && !files->tasks.empty()) {
       count_probe<"jobs.processes_ended_for_files">();
       assign_hosts(files->tasks).detach();

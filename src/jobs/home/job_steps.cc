@@ -7,6 +7,9 @@
 namespace floe {
 
 void Job::handle_progress(NodeId host, wire::ProgressReportT report) {
+  if (hosts_.contains(host)) {
+    stop_estimates_[host] = report.stop_estimate;  // That of the last step may arrive after the stop.
+  }
   if (runtime_.is_stopped || is_ending() || !hosts_.contains(host) || report.round <= runtime_.stop_round) {
     return;
   }
@@ -26,6 +29,7 @@ void Job::advance_step_index(uint64_t step_index) {
     record_.step_index = step_index;
     progress_time_ = clock_.now();
     record_.started_tasks.clear();
+    runtime_.is_in_first_step = false;
     if (record_.saves) {
       end_save_attempt();
     }
@@ -109,7 +113,7 @@ void Job::send_step_limit(LimitState state, uint64_t step_limit) {
   }
 }
 
-void Job::send_yield_request(bool should_yield) {
+void Job::send_yield_request(bool should_yield, YieldDeferral deferral) {
   if (!should_yield) {
     count_probe<"jobs.yield_withdrawn">();
   }
@@ -117,10 +121,21 @@ void Job::send_yield_request(bool should_yield) {
                                     .round = runtime_.round,
                                     .sequence = ++runtime_.yield_sequence,
                                     .should_yield = should_yield,
-                                    .may_ranks_continue = may_ranks_continue()};
+                                    .may_ranks_continue = may_ranks_continue(),
+                                    .deferred_step_index = deferral.step_index,
+                                    .min_wait_count = deferral.min_wait_count};
   for (const auto& [host, last_report_sequence] : hosts_) {
     send_to_host(host, request);
   }
+}
+
+bool Job::defer_yield_request() {
+  const std::optional<YieldDeferral> deferral = progress_.find_yield_deferral(runtime_.yield_sequence);
+  if (deferral) {
+    count_probe<"jobs.yield_deferred">();
+    send_yield_request(true, *deferral);
+  }
+  return deferral.has_value();
 }
 
 void Job::stop_if_yielded() {

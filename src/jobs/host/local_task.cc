@@ -10,9 +10,8 @@
 namespace floe {
 namespace {
 
-/// Bounds the exit of a process whose threads never stop writing.
-constexpr uint32_t kMaxTimeoutCount = 30;
 constexpr Duration kFileEventPollInterval = 1s;
+constexpr uint32_t kMaxTimeoutCount = LocalTask::kMaxFileClosingTime / LocalTask::kExitTimeout;
 /// A continued rank that has printed more waits for the next step.
 constexpr size_t kMaxWithheldOutputSize = size_t{1} << 20;
 

@@ -17,6 +17,8 @@ class LocalTask {
   static constexpr Duration kExitTimeout = 2s;
   /// The same for one that has files open, from its last write to a file.
   static constexpr Duration kFileClosingTimeout = 10s;
+  /// Bounds the exit of a process whose threads never stop writing.
+  static constexpr Duration kMaxFileClosingTime = 60s;
 
   /// `token` identifies the process in its requests. `cluster` and `reports` outlive this object.
   LocalTask(Clock& clock, const JobCluster& cluster, ReportQueue& reports, NodeId node, const wire::AssignedTask& task,

@@ -15,9 +15,13 @@ constexpr Duration kTimesReportInterval = 250ms;
 
 void ProgressReporter::set_conditions(const Conditions& conditions) {
   if (conditions.yield_sequence != conditions_.yield_sequence) {
-    yield_request_time_ = clock_.now();
+    estimator_.record_resumption(clock_.now());
+    is_yield_recorded_ = false;
+    if (conditions_.yield_sequence == 0) {  // A deferral continues the request.
+      yield_request_time_ = clock_.now();
+    }
     yield_timer_.start(YieldSchedule::kFirstWindow, [this] {
-      if (conditions_.yield_sequence != 0 && yield_request_time_ && !are_tasks_idle(build_report())) {
+      if (conditions_.yield_sequence != 0 && !is_yield_recorded_ && !are_tasks_idle(build_report())) {
         estimator_.record_failed_yield();
       }
     });
@@ -28,6 +32,30 @@ void ProgressReporter::set_conditions(const Conditions& conditions) {
 void ProgressReporter::record_release() {
   estimator_.record_step_start(clock_.now());
   timed_step_index_ = load_min_step_index();
+  if (!poll_sample_timer_.is_pending()) {
+    sample_poll_time();
+  }
+}
+
+TimePoint ProgressReporter::load_poll_time() const {
+  TimePoint poll_time = clock_.now();
+  for (const uint32_t task_index : segment_.get_layout().local_tasks) {
+    const wire::TaskState state = segment_.load_position(task_index).state();
+    if (state == wire::TaskState::kRunning || state == wire::TaskState::kJoining) {
+      poll_time = std::min(poll_time, segment_.get_slot(task_index).yield_poll_time.load());
+    }
+  }
+  return poll_time;
+}
+
+void ProgressReporter::sample_poll_time() {
+  poll_sample_timer_.start(BoundaryEstimator::kPollSampleInterval, [this] {
+    estimator_.record_poll_time(clock_.now(), load_poll_time());
+    sample_poll_time();
+    if (conditions_.yield_sequence != 0) {
+      report_if_due();  // A task that enters a direct collective or an exchange does not notify the node.
+    }
+  });
 }
 
 void ProgressReporter::repeat_report() {
@@ -50,7 +78,7 @@ uint64_t ProgressReporter::load_min_step_index() const {
 // Steps that end while the segment is not watched count as one, which overestimates them by at most one interval.
 void ProgressReporter::time_steps(uint64_t min_step_index) {
   if (timed_step_index_ && timed_step_index_ != min_step_index) {
-    estimator_.record_step_end(clock_.now());
+    estimator_.record_step_end(clock_.now(), min_step_index == UINT64_MAX ? *timed_step_index_ : min_step_index - 1);
     timed_step_index_.reset();
   }
   if (!timed_step_index_ && min_step_index < segment_.load_blocked_step()) {
@@ -82,8 +110,9 @@ void ProgressReporter::report_if_due() {
     return;
   }
   const auto is_yielded = [](const auto& task) { return task.position().state() == wire::TaskState::kYielded; };
-  if (has_yielded && yield_request_time_ && std::ranges::any_of(report.tasks, is_yielded)) {
-    estimator_.record_yield(clock_.now() - *std::exchange(yield_request_time_, std::nullopt));
+  if (has_yielded && !is_yield_recorded_ && std::ranges::any_of(report.tasks, is_yielded)) {
+    estimator_.record_yield(clock_.now(), yield_request_time_, min_step_index);
+    is_yield_recorded_ = true;
   }
   reported_step_index_ = min_step_index;
   send_report(std::move(report)).detach();
@@ -95,9 +124,15 @@ wire::ProgressReportT ProgressReporter::build_report() const {
                                .yield_sequence = conditions_.yield_sequence};
   const uint64_t completed_count = segment_.get_header().completed_count;
   for (const uint32_t task_index : segment_.get_layout().local_tasks) {
-    const wire::TaskPosition position = segment_.load_position(task_index);
+    // The count is loaded first, so a task that is reported as yielded stays so under the present request.
+    const uint64_t wait_count = conditions_.yield_sequence != 0 ? segment_.get_slot(task_index).wait_count.load() : 0;
+    wire::TaskPosition position = segment_.load_position(task_index);
     if (position.state() == wire::TaskState::kDone) {
       continue;
+    }
+    if (position.state() == wire::TaskState::kYielded &&
+        segment_.is_yield_deferred(position.step_index(), wait_count)) {
+      position = with_state(position, wire::TaskState::kRunning);
     }
     std::optional<uint32_t> awaited_task;
     if (links_ != nullptr) {
@@ -108,7 +143,7 @@ wire::ProgressReportT ProgressReporter::build_report() const {
         report.signature = *signature;
       }
     }
-    report.tasks.emplace_back(position, awaited_task ? static_cast<int32_t>(*awaited_task) : -1);
+    report.tasks.emplace_back(position, awaited_task ? static_cast<int32_t>(*awaited_task) : -1, wait_count);
   }
   report.completed_count = segment_.get_header().completed_count;
   if (report.completed_count != completed_count) {
@@ -128,6 +163,7 @@ bool ProgressReporter::are_tasks_idle(const wire::ProgressReportT& report) const
 
 Future<> ProgressReporter::send_report(wire::ProgressReportT report) {
   last_report_ = report;
+  report.stop_estimate = estimator_.export_estimate();
   update_busy_time();
   for (const wire::ReportedTask& task : report.tasks) {
     const TaskSegment::Slot& slot = segment_.get_slot(task.position().task_index());

@@ -45,12 +45,15 @@ class ProgressReporter : public AsyncScope {
   void report_if_due();
   /// For a new home.
   void repeat_report();
+  /// As in BoundaryEstimator::record_poll_time.
+  TimePoint load_poll_time() const;
 
  private:
   /// Whether the tasks begin steps without a BarrierRelease.
   bool has_step_limit() const { return links_ != nullptr || segment_.get_layout().is_only_host; }
   uint64_t load_min_step_index() const;
   void time_steps(uint64_t min_step_index);
+  void sample_poll_time();
   wire::ProgressReportT build_report() const;
   bool are_tasks_idle(const wire::ProgressReportT& report) const;
   Future<> send_report(wire::ProgressReportT report);
@@ -63,7 +66,7 @@ class ProgressReporter : public AsyncScope {
   const NeighborLinks* links_ = nullptr;
   Conditions conditions_;
 
-  /// Without its `times`.
+  /// Without its `times` and its `stop_estimate`.
   wire::ProgressReportT last_report_;
   uint64_t reported_step_index_ = 0;
   bool is_sending_ = false;
@@ -71,10 +74,12 @@ class ProgressReporter : public AsyncScope {
 
   /// The step whose start the estimator knows.
   std::optional<uint64_t> timed_step_index_;
-  /// Set until the estimator knows how long the tasks took to yield.
-  std::optional<TimePoint> yield_request_time_;
+  TimePoint yield_request_time_;
+  /// Whether the estimator knows how long the tasks took to yield to the present request.
+  bool is_yield_recorded_ = false;
   /// Ends the trust in earlier yields if the tasks do not yield promptly.
   Timer yield_timer_{clock_};
+  Timer poll_sample_timer_{clock_};
 };
 
 }  // namespace floe

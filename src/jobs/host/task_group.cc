@@ -48,6 +48,7 @@ Result<> TaskGroup::create_segment(const wire::AssignTasksRequestT& assignment) 
   segment_ = std::make_shared<TaskSegment>(*std::move(memory), layout);
   segment_->get_header().released_step = assignment.step_index;
   segment_->get_header().step_limit = layout.is_only_host ? 0 : TaskSegment::kNoLimit;
+  estimator_.import_estimate(assignment.stop_estimate, assignment.step_index);
   reporter_.emplace(clock_, *segment_, estimator_, assignment.host_count,
                     [this](wire::ProgressReportT report) { return send_report(std::move(report)); });
   channels_.emplace(messenger_, clock_, launcher_, cluster_, *segment_, assignment);
@@ -254,6 +255,9 @@ Future<wire::ListOpenFilesReplyT> TaskGroup::list_open_files(bool must_flush) {
     for (const auto& [index, task] : *tasks) {
       const OpenFiles files = task->list_open_files(must_flush && !cluster_.is_holding_for_checkpoint());
       add_named_files(reply.flushed_paths, files.flushed_paths);
+      reply.needs_exit |= must_flush && (!files.paths.empty() ||
+                                         (!files.flushed_paths.empty() && cluster_.is_holding_for_checkpoint() &&
+                                          !task->list_open_files(true).paths.empty()));
       if (!files.paths.empty()) {
         reply.tasks.push_back(index);
         add_named_files(reply.paths, files.paths);
@@ -324,16 +328,7 @@ Duration TaskGroup::get_exit_delay() const {
   return delay;
 }
 
-TimePoint TaskGroup::get_yield_poll_time() const {
-  TimePoint poll_time = clock_.now();
-  for (const auto& [index, task] : tasks_) {
-    const wire::TaskState state = segment_->load_position(index).state();
-    if (state == wire::TaskState::kRunning || state == wire::TaskState::kJoining) {
-      poll_time = std::min(poll_time, segment_->get_slot(index).yield_poll_time.load());
-    }
-  }
-  return poll_time;
-}
+TimePoint TaskGroup::get_yield_poll_time() const { return reporter_ ? reporter_->load_poll_time() : clock_.now(); }
 
 Duration TaskGroup::get_boundary_delay() const {
   if (request_.state_size > 0) {

@@ -258,9 +258,17 @@ void TaskGroup::apply_conditions() {
   if (!yield_request_ || yield_request_->round <= round_number_) {
     const bool should_yield = yield_request_ && yield_request_->should_yield;
     conditions_.yield_sequence = should_yield ? yield_sequence_ : 0;
-    must_wake = header.should_yield != should_yield;
+    const uint64_t deferred_step_index = should_yield ? yield_request_->deferred_step_index : 0;
+    const uint64_t min_wait_count = should_yield ? yield_request_->min_wait_count : 0;
+    must_wake = header.should_yield != should_yield || header.deferred_step_index != deferred_step_index ||
+                header.min_wait_count != min_wait_count;
     if (must_wake) {
+      header.deferred_step_index = deferred_step_index;
+      header.min_wait_count = min_wait_count;
       header.should_yield = should_yield;
+      for (const uint32_t task_index : segment_->get_layout().local_tasks) {
+        segment_->update_yield_flag(task_index);
+      }
     }
   }
   if (step_limit_.sequence > conditions_.limit_sequence && step_limit_.round <= round_number_) {

@@ -48,6 +48,33 @@ bool ProgressTable::has_yielded_task(uint64_t yield_sequence) const {
   });
 }
 
+std::optional<YieldDeferral> ProgressTable::find_yield_deferral(uint64_t yield_sequence) const {
+  struct WaitCounts {
+    uint64_t min_yielded = UINT64_MAX;
+    uint64_t max_running = 0;
+  };
+  absl::btree_map<uint64_t, WaitCounts> counts_by_step;
+  for (const auto& [node, host] : hosts_) {
+    if (host.report.yield_sequence != yield_sequence) {
+      continue;
+    }
+    for (const wire::ReportedTask& task : host.report.tasks) {
+      WaitCounts& counts = counts_by_step[task.position().step_index()];
+      if (task.position().state() == wire::TaskState::kYielded) {
+        counts.min_yielded = std::min(counts.min_yielded, task.wait_count());
+      } else if (task.position().state() == wire::TaskState::kRunning) {
+        counts.max_running = std::max(counts.max_running, task.wait_count());
+      }
+    }
+  }
+  for (const auto& [step_index, counts] : counts_by_step) {
+    if (counts.min_yielded < counts.max_running) {
+      return YieldDeferral{step_index, counts.max_running};
+    }
+  }
+  return std::nullopt;
+}
+
 // The reports are from different instants. But if each task waits for one whose reported position does not satisfy it,
 // none can be the first to leave its reported position.
 std::optional<std::vector<wire::TaskPosition>> ProgressTable::find_yield_positions(uint64_t blocked_step) const {

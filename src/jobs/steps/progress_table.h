@@ -21,6 +21,12 @@ struct ProgressSummary {
   wire::TaskPosition leading_task;
 };
 
+/// As in TaskSegment::Header. The default defers no task.
+struct YieldDeferral {
+  uint64_t step_index = 0;
+  uint64_t min_wait_count = 0;
+};
+
 /// The last ProgressReport of each host of one job, at the job's home. A reported position is a lower bound.
 class ProgressTable {
  public:
@@ -32,6 +38,8 @@ class ProgressTable {
 
   /// Whether a task has yielded to the request `yield_sequence`.
   bool has_yielded_task(uint64_t yield_sequence) const;
+  /// Returns the last call that a running task has entered, if a task has yielded before it to that request.
+  std::optional<YieldDeferral> find_yield_deferral(uint64_t yield_sequence) const;
   /// Returns the position of every task if some have yielded, and none can run until one of those does. A task cannot
   /// begin `blocked_step` or a later step. Requires that all reports answer the same request to yield.
   std::optional<std::vector<wire::TaskPosition>> find_yield_positions(uint64_t blocked_step) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <tuple>
 
 #include "env/clock.h"
 
@@ -12,16 +13,26 @@ namespace floe {
 /// after a window, and the job runs on towards its boundary for twice as long. Each window is twice the last, so that
 /// tasks that check the flag rarely are caught too. Until a task has yielded none is blocked, so the request stays in
 /// force. Tasks that save their state first yield at different times, so the others then get half as long again.
+///
+/// If tasks wait in a collective or an exchange that a yielded task has not reached, the request is *deferred* instead
+/// of withdrawn: it applies to each task only once that has entered the call. So all of them yield just after it.
 class YieldSchedule {
  public:
   /// A job with shorter steps stops at its boundary with no extra message.
   static constexpr Duration kInitialDelay = 10ms;
   static constexpr Duration kFirstWindow = 200ms;
   static constexpr Duration kMaxWindow = 60s;
+  /// The length of a deferral in windows. The slowest task may be several iterations behind the fastest.
+  static constexpr int kDeferralWindowCount = 25;
 
   /// `set_flag` sends the request to yield, or its withdrawal. `has_yielded_task` concerns the last request.
-  YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag, Function<bool()> has_yielded_task)
-      : timer_(clock), set_flag_(std::move(set_flag)), has_yielded_task_(std::move(has_yielded_task)) {}
+  /// `defer_request` sends a deferred request, or returns false if no yielded task is behind a running one.
+  YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag, Function<bool()> has_yielded_task,
+                Function<bool()> defer_request)
+      : timer_(clock),
+        set_flag_(std::move(set_flag)),
+        has_yielded_task_(std::move(has_yielded_task)),
+        defer_request_(std::move(defer_request)) {}
 
   bool is_window_open() const { return is_window_open_; }
 
@@ -65,6 +76,22 @@ class YieldSchedule {
   }
 
   void close_window(Duration window) {
+    defer_request_() ? await_deferred_tasks(window, std::min(kDeferralWindowCount * window, kMaxWindow))
+                     : withdraw_request(window);
+  }
+
+  /// A deferred task may never reach the call, so `timeout` bounds the wait.
+  void await_deferred_tasks(Duration window, Duration timeout) {
+    timer_.start(kFirstWindow, [this, window, timeout] {
+      if (timeout <= kFirstWindow) {
+        return withdraw_request(window);
+      }
+      std::ignore = defer_request_();  // A task may not have polled before its next call.
+      await_deferred_tasks(window, timeout - kFirstWindow);
+    });
+  }
+
+  void withdraw_request(Duration window) {
     cancel_schedule();
     timer_.start(2 * window, [this, window] { open_window(std::min(2 * window, kMaxWindow)); });
   }
@@ -72,6 +99,7 @@ class YieldSchedule {
   Timer timer_;
   Function<void(bool should_yield)> set_flag_;
   Function<bool()> has_yielded_task_;
+  Function<bool()> defer_request_;
   bool is_window_open_ = false;
 };
 
