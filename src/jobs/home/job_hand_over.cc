@@ -102,10 +102,19 @@ Future<> JobHome::send_job(wire::HandOverJobRequestT request, std::vector<NodeId
 Future<> JobHome::resolve_hand_over(wire::RecordJobLocationRequestT location, bool is_acknowledged) {
   // A job with no location has never run, so the first commit of either copy decides.
   if (is_acknowledged || location.expected_version == 0) {
-    return cluster_.refresh_record();
+    co_return co_await cluster_.refresh_record();
   }
   location.home = messenger_.get_self();
-  return cluster_.record_job_location(location);
+  // A refused commit decides nothing, unless a rollback of the group has made both copies void.
+  while (cluster_.get_rollback_version(location.group) <= location.rollback_version) {
+    const Result<> result = co_await cluster_.record_job_location(location).as_result();
+    const wire::JobLocationT* recorded = cluster_.find_job_location(location.name);
+    if (result || recorded == nullptr || recorded->version != location.expected_version) {
+      break;
+    }
+    co_await sleep_for(clock_, kHandOverRetryDelay);
+  }
+  co_return Ok{};
 }
 
 void JobHome::resume_job(wire::AdoptJobRequestT request, bool is_changed) {
