@@ -32,7 +32,7 @@ that costs only time. A checkpoint has no such choice, and accepts a presumed fl
 ## Continuing
 
 A freeze and a move still start a new process. Earlier it continued only a write-only file that the start truncates. Now the evidence is what the steps did:
-if they only appended through the descriptor's position, the file is a stream. The start runs at offset 0, its writes must match, and the first write of a step goes to the end.
+if they only appended through the descriptor's position, the file is a stream. The start runs at offset 0, its writes must match, and the position moves to the end before the first step.
 libgfortran counts its own offsets, so libfloe moves the unit with FSEEK. Anything else is [preserved](bugs/L746-new-process-overwrites-file.md) before it is destroyed.
 
 ## Which programs pause

@@ -126,6 +126,12 @@ std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams, bool igno
   return descriptors;
 }
 
+bool CppStreams::has_no_owner(int descriptor) const {
+  return std::ranges::any_of(address_by_stream_, [descriptor](const auto& entry) {
+    return entry.second == 0 && ::fileno_unlocked(entry.first) == descriptor;
+  });
+}
+
 bool has_cpp_file_stream() { return !list_unused_c_streams().empty(); }
 
 void flush_unclosed_streams() {

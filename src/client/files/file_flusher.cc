@@ -160,6 +160,10 @@ FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::st
     }
     return has_cpp_file_stream() ? flush.get_library_certainty() : Certainty::kKnown;
   }
+  // It is a C stream that the program has not used yet, unless its C++ stream is in a mapping that the search omits.
+  if (cpp_streams_.has_no_owner(descriptor) && !has_library_format(path, file) && !has_unknown_stream_runtime()) {
+    return Certainty::kPresumed;
+  }
   // Datasets and Fortran units are found by their paths, so a second descriptor may belong to something else.
   const bool is_only_descriptor = file.links.size() == 1;
   if (is_only_descriptor && flush.netcdf_paths.contains(path)) {

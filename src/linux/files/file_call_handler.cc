@@ -400,7 +400,7 @@ void FileCallHandler::apply_truncation(const RestartTracker::Outcome& outcome, O
 Result<CallResult> FileCallHandler::handle_resize(const FileCall& call, ObservedFile file) {
   if (call.size > INT64_MAX) {
     const bool is_query = static_cast<long>(call.size) == ipc::kContinuationQueryLength;
-    return is_query ? CallResult{.value = restart_tracker_.find_unit_offset(file)} : CallResult();
+    return is_query ? CallResult{.value = restart_tracker_.position_stream(file)} : CallResult();
   }
   state_.has_own_files = true;
   const Result<RestartTracker::Outcome> outcome = restart_tracker_.handle_resize(call, file);

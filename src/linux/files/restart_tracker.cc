@@ -61,6 +61,7 @@ Result<> RestartTracker::keep_earlier_bytes(const ObservedFile& file, const Pres
 }
 
 Result<FileDescriptor> RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
+  streams_.release_closed_descriptors();
   if (!state_.has_started) {
     return handle_initial_open(call, file);
   }
@@ -70,6 +71,7 @@ Result<FileDescriptor> RestartTracker::handle_open(const FileCall& call, const O
 
 // A diskless NetCDF dataset is written whole at each cut, so its next process must read it and then replace it.
 void RestartTracker::handle_read_only_open(const FileCall& call) {
+  streams_.release_closed_descriptors();
   if ((call.flags & (O_PATH | O_DIRECTORY)) != 0 || !has_file_key(observation_, kHiddenDatasetKey)) {
     return;
   }
@@ -172,7 +174,7 @@ Result<> RestartTracker::handle_overwrite(const FileCall& call, const ObservedFi
     return Ok{};
   }
   if (offset == 0 && !step_outputs_.has_changed(file.path) && has_records_of_several_steps(file.path) &&
-      step_outputs_.was_only_appended(file.path) && state_.has_started) {
+      step_outputs_.was_only_appended(file.path) && !streams_.is_positioned(file.path) && state_.has_started) {
     return keep_earlier_records(file);
   }
   if (offset + call.size > kMaxHeaderSize) {
@@ -211,8 +213,9 @@ Result<RestartTracker::Outcome> RestartTracker::handle_resize(const FileCall& ca
   const auto overwritten = overwritten_sizes_.find(file.path);
   const bool is_erasure = call.size < file.size / 2 || call.size <= step_outputs_.get_overwritten_size(file.path) ||
                           (overwritten != overwritten_sizes_.end() && call.size <= overwritten->second);
+  const bool is_rewrite = streams_.is_positioned(file.path) && overwritten != overwritten_sizes_.end();
   if (verdict == Verdict::kNotContinued && !step_outputs_.has_created(file.path)) {
-    if (is_erasure && !step_outputs_.owns_contents(file.path) && has_earlier_records(file)) {
+    if (is_erasure && !step_outputs_.owns_contents(file.path) && !is_rewrite && has_earlier_records(file)) {
       FLOE_RETURN_IF_ERROR(keep_earlier_records(file));
     } else if (is_erasure || (call.size < file.size && shortened_paths_.contains(file.path))) {
       FLOE_RETURN_IF_ERROR(keep_earlier_bytes(file));

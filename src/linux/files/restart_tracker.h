@@ -43,7 +43,7 @@ class RestartTracker {
   Result<> handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target);
 
   /// As in StreamContinuation.
-  uint64_t find_unit_offset(const ObservedFile& file) const { return streams_.find_unit_offset(file); }
+  uint64_t position_stream(const ObservedFile& file) { return streams_.position_stream(file); }
 
  private:
   /// A file that the task opened for writing before its first step.

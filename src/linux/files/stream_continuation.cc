@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "linux/disk/file_system_sync.h"
 #include "linux/files/call_changes.h"
 #include "linux/files/undo_log.h"
 
@@ -44,7 +45,7 @@ bool repeats_file_bytes(const FileCall& call, const std::string& path, uint64_t 
 bool may_continue_after_exit(const FileCall& call, const ObservedFile& file) {
   constexpr auto kDocumentSuffixes = std::to_array<std::string_view>({".tgz", ".json", ".xml", ".html"});
   const std::string name = fs::path(file.path).filename();
-  if (name.find(".tar") != std::string::npos ||
+  if (name.ends_with(".tar") || name.find(".tar.") != std::string::npos ||
       std::ranges::any_of(kDocumentSuffixes, [&](std::string_view suffix) { return name.ends_with(suffix); })) {
     return false;
   }
@@ -181,16 +182,40 @@ StreamContinuation::Verdict StreamContinuation::handle_resize(const FileCall& ca
   return state_.has_started && call.size >= stream.earlier_size ? Verdict::kHarmless : Verdict::kDestructive;
 }
 
-uint64_t StreamContinuation::find_unit_offset(const ObservedFile& file) const {
+uint64_t StreamContinuation::position_stream(const ObservedFile& file) {
   const auto found = streams_.find(file.path);
-  if (found == streams_.end() || !found->second.may_be_unit || !found->second.descriptor) {
+  if (found == streams_.end() || !found->second.descriptor) {
     return 0;
   }
-  const Stream& stream = found->second;
+  Stream& stream = found->second;
   const off_t position = ::lseek(stream.descriptor.get(), 0, SEEK_CUR);
-  return stream.is_at_end                                 ? std::max<off_t>(position, 0)
-         : std::cmp_equal(position, stream.repeated_size) ? stream.earlier_size
-                                                          : 0;
+  const bool is_behind = std::cmp_equal(position, stream.repeated_size);
+  if (stream.may_be_unit) {
+    return stream.is_at_end ? std::max<off_t>(position, 0) : is_behind ? stream.earlier_size : 0;
+  }
+  if (is_behind) {
+    ::lseek(stream.descriptor.get(), 0, SEEK_END);
+  }
+  stream.is_positioned = is_behind;
+  stream.descriptor.reset();
+  return 0;
+}
+
+bool StreamContinuation::is_positioned(const std::string& path) const {
+  const auto found = streams_.find(path);
+  return found != streams_.end() && found->second.is_positioned;
+}
+
+void StreamContinuation::release_closed_descriptors() {
+  if (std::ranges::none_of(streams_, [](const auto& entry) { return static_cast<bool>(entry.second.descriptor); })) {
+    return;
+  }
+  const std::map<std::string, std::string> link_by_path = list_writable_files({state_.process_id});
+  for (auto& [path, stream] : streams_) {
+    if (!link_by_path.contains(path)) {
+      stream.descriptor.reset();
+    }
+  }
 }
 
 std::optional<uint64_t> StreamContinuation::abandon_stream(const std::string& path) {

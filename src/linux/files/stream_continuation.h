@@ -12,7 +12,7 @@ namespace floe {
 /// Continues the *streams* of a task: the files that its start opens, and to which its steps only append.
 ///
 /// The start of a resumed process would truncate such a file or leave its position at the beginning. Instead the file
-/// keeps its bytes, the start's writes must repeat the first of them, and the first write of a step goes to the end. So
+/// keeps its bytes, the start's writes must repeat the first of them, and the position then moves to the end. So
 /// the file equals that of a single process. For one thread.
 class StreamContinuation {
  public:
@@ -42,8 +42,13 @@ class StreamContinuation {
   void note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
   void note_irregular_change(const std::string& path);
 
-  /// Returns the offset to which the process must move its Fortran unit, or 0.
-  uint64_t find_unit_offset(const ObservedFile& file) const;
+  /// Call it when the process is about to begin its steps. Moves its descriptor to the end of the file, so that a step
+  /// sees that position and can seek elsewhere. Returns the offset to which it must move a Fortran unit itself, or 0.
+  uint64_t position_stream(const ObservedFile& file);
+  /// Whether `position_stream` has moved the descriptor, so that only a seek of the program leads to offset 0.
+  bool is_positioned(const std::string& path) const;
+  /// Closes its copies of the descriptors that the task has closed, since each would keep the task's `flock`.
+  void release_closed_descriptors();
   /// Returns the size that the file would have without the continuation, if the start has truncated it.
   std::optional<uint64_t> abandon_stream(const std::string& path);
 
@@ -58,6 +63,7 @@ class StreamContinuation {
     bool is_truncation_skipped = false;
     /// The next write of the process goes to the end of the file.
     bool is_at_end = false;
+    bool is_positioned = false;
     /// libgfortran counts its position itself, so only the process can move it.
     bool may_be_unit = false;
   };
