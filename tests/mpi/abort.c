@@ -1,5 +1,5 @@
-/* Usage: abort CODE. Once the file `abort` exists, the last rank calls MPI_Abort(CODE): in a step if that file is empty,
-   and otherwise in its next save, after it has written half of its restart file. Each start prints that file. */
+/* Usage: abort CODE. Once the file `abort` exists, the last rank calls MPI_Abort(CODE): in a step if that file is
+   empty, and otherwise in its next save, after it has written half of its restart file. Each start prints that file. */
 #include <floe/restart.h>
 #include <mpi.h>
 #include <signal.h>
@@ -21,7 +21,8 @@ int main(int argument_count, char** arguments) {
   snprintf(path, sizeof path, "%s/state", getenv("FLOE_RESTART_DIRECTORY"));
   FILE* file = fopen(path, "r");
   if (file != NULL && (fscanf(file, "%15s", state) != 1 || fclose(file) != 0)) return 9;
-  if (rank == rank_count - 1 && (file = fopen(".cache/starts", "a")) != NULL) fprintf(file, "%s\n", state), fclose(file);
+  if (rank == rank_count - 1 && (file = fopen(".cache/starts", "a")) != NULL)
+    fprintf(file, "%s\n", state), fclose(file);
   for (int step = 0, abort_count = 0;; ++step) {
     int must_exit = is_signaled;
     MPI_Allreduce(MPI_IN_PLACE, &must_exit, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);

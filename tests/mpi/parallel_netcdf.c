@@ -20,7 +20,8 @@ int main(int argument_count, char** arguments) {
   REQUIRE(nc_create_par("monthly.nc", NC_NETCDF4, MPI_COMM_WORLD, MPI_INFO_NULL, &datasets[1]));
   for (int step = 0;; ++step) {
     if (floe_should_save(step)) floe_complete_save(1);
-    for (int index = 0; index < 2; ++index) REQUIRE(nc_put_att_int(datasets[index], NC_GLOBAL, "step", NC_INT, 1, &step));
+    for (int index = 0; index < 2; ++index)
+      REQUIRE(nc_put_att_int(datasets[index], NC_GLOBAL, "step", NC_INT, 1, &step));
     MPI_Barrier(MPI_COMM_WORLD);
     usleep(5000);
   }

@@ -17,33 +17,33 @@ world, signals = MPI.COMM_WORLD, []
 rank, directory = world.rank, Path(os.environ["FLOE_RESTART_DIRECTORY"])
 
 
-def append_line(path, *values):
+def append_line(path: str, *values: object) -> None:
     with open(path, "a") as file:
         file.write(" ".join(map(str, values)) + "\n")
 
 
-def wait_for_file(path):
+def wait_for_file(path: str) -> None:
     while not os.path.exists(path):
         time.sleep(0.005)
 
 
-def load_state():
+def load_state() -> int:
     return int((directory / "step").read_text()) if (directory / "step").exists() else 0
 
 
-def save_state(step):
+def save_state(step: int) -> None:
     (directory / "step").write_text(str(step))
 
 
-def is_call_due(step):
+def is_call_due(step: int) -> bool:
     return True
 
 
-def advance_model(step):
+def advance_model(step: int) -> None:
     time.sleep(0.005)
 
 
-def finish_model(step):
+def finish_model(step: int) -> None:
     pass
 
 

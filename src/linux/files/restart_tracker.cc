@@ -205,7 +205,7 @@ void RestartTracker::note_write(const FileCall& call, const ObservedFile& file, 
 
 Result<RestartTracker::Outcome> RestartTracker::handle_resize(const FileCall& call, const ObservedFile& file) {
   const Verdict verdict = streams_.handle_resize(call, file);
-  const Result<Outcome> outcome = apply_verdict(verdict, file);
+  Result<Outcome> outcome = apply_verdict(verdict, file);
   if (!outcome || outcome->is_skipped) {
     return outcome;
   }

@@ -43,6 +43,7 @@ FileFence FileFences::create_fence(const UndoLogLocation& job, bool needs_lease)
 
 std::vector<std::shared_ptr<FileFences::State>> FileFences::list_states() {
   std::vector<std::shared_ptr<State>> states;
+  states.reserve(states_.size());
   for (const std::weak_ptr<State>& state : states_) {
     states.push_back(state.lock());
   }

@@ -37,9 +37,9 @@ static floe_step_result run_step(const floe_task* task, void* user_data) {
   (void)user_data;
   const int step_index = (int)task->step_index;
   const int is_written = strcmp(way, "wb") == 0 ? fwrite(&task->step_index, sizeof(task->step_index), 1, stream) == 1
-                         : stream != NULL    ? fprintf(stream, "%300d\n", step_index) > 0
-                         : descriptor >= 0 ? dprintf(descriptor, "%300d\n", step_index) > 0
-                                           : write_zarr_record(task->step_index);
+                         : stream != NULL       ? fprintf(stream, "%300d\n", step_index) > 0
+                         : descriptor >= 0      ? dprintf(descriptor, "%300d\n", step_index) > 0
+                                                : write_zarr_record(task->step_index);
   do {
     usleep(50000);
   } while (step_index == 5 && access("hold", F_OK) == 0);
