@@ -52,6 +52,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "control.former_holder_readmitted",
     "control.freeze_restarted_without_node",
     "control.freeze_waits_for_rebuild",
+    "control.futile_wait_for_space",
     "control.leader_dropped_itself",
     "control.leaving_node_dropped",
     "control.lineage_superseded",

@@ -48,12 +48,12 @@ Future<> CreditAccount::update_manifest_size() {
   co_return Ok{};
 }
 
-void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t output_bytes) {
-  output_bytes_ = output_bytes;
+void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t job_bytes) {
+  job_bytes_ = job_bytes;
   update_manifest_size().detach();
   has_flush_time_ = has_flush_time_ || flush_time > 0s;
   const double drain_rate = store_.get_drain_rate();
-  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_ + output_bytes_),
+  if (max_credit_.update(get_max_credit(drain_rate, flush_time, manifest_size_ + job_bytes_),
                          space_.get_dirty_budget().has_waiters())) {
     spdlog::info("this node can flush {} dirty pages in time, at {:.2f} MB/s", max_credit_.get_value(),
                  drain_rate / 1e6);
@@ -65,7 +65,7 @@ void CreditAccount::apply_grant(const wire::HeartbeatT& heartbeat, Duration flus
   grant_order_ = order;
   freeze_credit_count_ =
       heartbeat.max_flush_seconds > 0
-          ? get_max_credit(drain_rate, from_seconds(heartbeat.max_flush_seconds), manifest_size_ + output_bytes_)
+          ? get_max_credit(drain_rate, from_seconds(heartbeat.max_flush_seconds), manifest_size_ + job_bytes_)
           : UINT64_MAX;
   const uint64_t granted_count = heartbeat.credit_grants[to_index(options_.id)];
   // The leader computed the free space from the previous reports.
@@ -114,7 +114,7 @@ void CreditAccount::fill_report(wire::NodeReportT& report, Duration boundary_wai
   peaks_.end_period(writeback.take_peak_count(), dirty.get_used(), writeback.get_credit_count());
   report.drain_rate = store_.get_drain_rate();
   report.shared_drain_rate = store_.get_shared_drain_rate();
-  report.manifest_bytes = manifest_size_ + output_bytes_;
+  report.manifest_bytes = manifest_size_ + job_bytes_;
   report.dirty_count = dirty.get_used();
   report.dirty_peak_count = peaks_.get_peak_count();
   report.dirty_lifetime_peak_count = peaks_.get_lifetime_peak_count();

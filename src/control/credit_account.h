@@ -17,7 +17,7 @@ class CreditAccount : public AsyncScope {
                 Function<Future<>()> request_credit);
 
   /// Takes the grant of `heartbeat` unless a newer one has arrived. The dirty pages must flush in `flush_time`.
-  void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t output_bytes);
+  void apply_grant(const wire::HeartbeatT& heartbeat, Duration flush_time, uint64_t job_bytes);
   /// Call it after each `apply_grant`. A freeze would wait `boundary_wait` for this node's tasks.
   void fill_report(wire::NodeReportT& report, Duration boundary_wait);
   /// The most dirty pages that this node could hold, whatever its grant. Until it has had a flush time, as while its
@@ -47,8 +47,8 @@ class CreditAccount : public AsyncScope {
   RecentRate stall_rate_;  ///< Of the ticks of Duration in which a writer waited for credit.
   uint64_t manifest_size_ = 0;
   bool is_measuring_manifest_ = false;
-  /// The jobs' output that the manifest holds besides.
-  uint64_t output_bytes_ = 0;
+  /// The jobs' records and output, which the manifest holds besides.
+  uint64_t job_bytes_ = 0;
   /// The written and the owned pages when `manifest_size_` was computed.
   uint64_t measured_written_count_ = 0;
   uint64_t measured_owned_count_ = 0;

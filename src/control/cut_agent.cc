@@ -260,6 +260,7 @@ Future<wire::FlushedGroupT> CutAgent::flush_group(GroupCapture group, std::vecto
   const std::string_view snapshot = group.jobs.snapshot.as_text();
   wire::ManifestT manifest{
       .owned = std::move(extents), .directory = std::move(group.directory), .jobs = {snapshot.begin(), snapshot.end()}};
+  group.jobs.snapshot = {};
   if (manifest != wire::ManifestT()) {
     StripeObserver pin_stripes;
     if (group.name && participant_.get_cache().get_size() > 0) {
@@ -340,6 +341,7 @@ Future<> CutAgent::yield_to_freeze() {
   co_return Ok{};
 }
 
+// A request without manifests is for the stored pages that this node owns now.
 Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManifestsRequestT request) {
   wire::VerifyManifestsReplyT reply;
   reply.redundancy = std::numeric_limits<int>::max();
@@ -354,6 +356,12 @@ Future<wire::VerifyManifestsReplyT> CutAgent::verify_manifests(wire::VerifyManif
     std::ranges::copy(reference->blob->stripes, std::back_inserter(totals.stripes));
     totals = co_await add_manifest(participant_.get_store().get_compute(), std::move(totals), *std::move(manifest),
                                    reference->node);
+  }
+  if (request.manifests.empty()) {
+    std::vector<wire::OwnedExtent> extents = co_await participant_.get_space().get_pages().list_owned_extents();
+    wire::ManifestT live_manifest{.owned = std::move(extents)};
+    totals = co_await add_manifest(participant_.get_store().get_compute(), std::move(totals), std::move(live_manifest),
+                                   messenger_.get_self());
   }
   const std::vector<wire::Location>& stripes = totals.stripes;
 

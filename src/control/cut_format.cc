@@ -122,7 +122,14 @@ Future<wire::BlobT> write_manifest(Store& store, wire::ManifestT manifest, Strip
     if (must_pack) {
       pack_extents(manifest);
     }
-    return Encoding{wire::serialize(manifest), must_pack, std::move(stripes)};
+    // A builder that grew would hold the jobs' output twice.
+    flatbuffers::FlatBufferBuilder builder(kPageSize + manifest.jobs.size() + std::span(manifest.owned).size_bytes() +
+                                           std::span(manifest.directory).size_bytes() +
+                                           std::span(manifest.packed_stripes).size_bytes() +
+                                           manifest.packed_owned.size() + manifest.packed_directory.size());
+    builder.Finish(wire::Manifest::Pack(builder, &manifest));
+    manifest = {};
+    return Encoding{wire::release_buffer(builder), must_pack, std::move(stripes)};
   };
   Encoding encoding = co_await store.get_compute().run_if_large<Encoding>(size, std::move(encode));
   if (must_list) {

@@ -21,6 +21,11 @@ uint64_t get_store_buffer_size(uint64_t memory_limit) {
   return std::clamp(memory_limit / 32, std::min(kUsualStoreBufferSize, memory_limit / 4), kMaxStoreBufferSize);
 }
 
+/// A cut needs twice this again, beyond `memory_limit`.
+uint64_t get_max_finished_output_size(uint64_t memory_limit) {
+  return memory_limit == 0 ? UINT64_MAX : std::max<uint64_t>(memory_limit / 16, 2 * OutputLog::kMaxRetainedSize);
+}
+
 StopLevel get_stop_level(const wire::DirectiveT& directive) {
   return std::min(static_cast<StopLevel>(directive.stop_level), StopLevel::kAllStopped);
 }
@@ -211,7 +216,7 @@ void Participant::update_cache_capacity() {
   }
 }
 
-void Participant::update_output_limit(Duration deadline) {
+void Participant::update_output_limit(Duration deadline, double reserved_space_fraction) {
   constexpr double kDeadlineFraction = 0.1;
   constexpr double kDiskFraction = 1.0 / 16;
   // Every node may be writing as much, so each counts on one disk.
@@ -221,9 +226,20 @@ void Participant::update_output_limit(Duration deadline) {
   // If this node's file system is nearly full, the manifest uses the power-on reserve or the other holders.
   const double min_space_limit = std::min<double>(OutputLog::kMaxRetainedSize,
                                                   get_share(options_.disk_size != 0 ? options_.disk_size : UINT64_MAX));
-  max_output_bytes_ = static_cast<uint64_t>(
+  const double limit =
       std::min(std::max<double>(OutputLog::kMaxRetainedSize, kDeadlineFraction * to_seconds(deadline) * rate),
-               std::max(min_space_limit, get_share(storage_.get_size_bytes()))));
+               std::max(min_space_limit, get_share(storage_.get_size_bytes())));
+  max_record_bytes_ = std::max<uint64_t>(OutputLog::kMaxRetainedSize, static_cast<uint64_t>(limit));
+  // The leader's fraction is above 1 while a freeze would not fit with the output that the nodes last reported.
+  if (reserved_space_fraction > 1) {
+    fitting_output_bytes_ =
+        static_cast<double>(std::min(max_output_bytes_, jobs_.sum_output_bytes())) / reserved_space_fraction;
+  } else {
+    fitting_output_bytes_ = (fitting_output_bytes_ + kPageSize) / std::max(reserved_space_fraction, 1e-3);
+  }
+  const bool has_power_on_reserve = options_.disk_size == 0 || storage_.get_size_bytes() < options_.disk_size;
+  max_output_bytes_ = static_cast<uint64_t>(
+      std::min(limit, std::max(fitting_output_bytes_, has_power_on_reserve ? min_space_limit : 0)));
 }
 
 // Credit is time and space that a cut has for certain. Writers keep half of it, since they resume during a checkpoint.
@@ -245,9 +261,10 @@ void Participant::handle_heartbeat(const wire::HeartbeatT& heartbeat, Duration d
     flush_time = std::min(from_seconds(heartbeat.flush_seconds), has_own_deadline ? flush_time : kForever);
   }
   update_cache_capacity();
-  update_output_limit(deadline);
+  jobs_.limit_finished_output(get_max_finished_output_size(options_.memory_limit));
+  update_output_limit(deadline, heartbeat.reserved_space_fraction);
   credit_.apply_grant(heartbeat, has_measured_link_ ? flush_time : 0s,
-                      std::min(max_output_bytes_, jobs_.sum_output_bytes()));
+                      jobs_.sum_record_bytes() + std::min(max_output_bytes_, jobs_.sum_output_bytes()));
   space_.get_writeback().set_step_time(boundary_delay);
   space_.get_streamer().set_deadline(deadline);
   storage_.reserve_free_space(heartbeat.reserved_space_fraction);

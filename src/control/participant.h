@@ -67,7 +67,7 @@ class Participant : public AsyncScope, private JobCluster {
 
  private:
   void update_cache_capacity();
-  void update_output_limit(Duration deadline);
+  void update_output_limit(Duration deadline, double reserved_space_fraction);
   NodeId get_job_home(const std::string& name) const override;
   const wire::JobLocationT* find_job_location(const std::string& name) const override;
   Future<> record_job_location(wire::RecordJobLocationRequestT request) override;
@@ -146,6 +146,10 @@ class Participant : public AsyncScope, private JobCluster {
   bool has_measured_link_ = false;
   /// The output for which the node has given up credit.
   uint64_t max_output_bytes_ = UINT64_MAX / 2;
+  /// No job is admitted whose record would raise those of this home above it.
+  uint64_t max_record_bytes_ = UINT64_MAX / 2;
+  /// The output that fits in the cluster's free space beside the rest of a freeze.
+  double fitting_output_bytes_ = std::numeric_limits<double>::infinity();
   wire::DirectiveT directive_;
   std::vector<NodeId> homes_;
   std::vector<NodeId> departed_nodes_;

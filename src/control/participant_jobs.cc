@@ -1,11 +1,13 @@
 // The participant as a JobCluster: what jobs learn from the cluster record and the directive, and record in the former.
 #include <ranges>
 
+#include "base/units.h"
 #include "control/job_locations.h"
 #include "control/job_state_changes.h"
 #include "control/node_survey.h"
 #include "control/participant.h"
 #include "control/timing.h"
+#include "jobs/record/job_record.h"
 
 namespace floe {
 namespace {
@@ -163,6 +165,13 @@ Result<> Participant::check_new_job(const wire::RunJobRequestT& request) const {
     return make_error(ErrorCode::kUnavailable, "group {} is restoring", format_group(request.group));
   }
   FLOE_RETURN_IF_ERROR(check_group_fits(replica_.get_record(), request.group));
+  if (const uint64_t size = jobs_.sum_record_bytes() + estimate_record_size(request); size > max_record_bytes_) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "with job '{}', the arguments, environments and records of the jobs of node {} would take {}, and a "
+        "freeze has time and space for {}: shorten them, or end or remove other jobs",
+        request.name, options_.id, format_size(size), format_size(max_record_bytes_));
+  }
   return check_job_name_unclaimed(replica_.get_record(), request.name, request.group);
 }
 

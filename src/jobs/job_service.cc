@@ -56,6 +56,10 @@ JobCapture JobService::capture_jobs(uint64_t max_output_bytes, const GroupScope&
 
 uint64_t JobService::sum_output_bytes() const { return home_->sum_output_bytes(); }
 
+uint64_t JobService::sum_record_bytes() const { return home_->sum_record_bytes(); }
+
+void JobService::limit_finished_output(uint64_t max_bytes) { home_->limit_finished_output(max_bytes); }
+
 void JobService::lock_jobs() { home_->set_locked(true); }
 
 void JobService::unlock_jobs() {

@@ -52,6 +52,10 @@ class JobService : public AsyncScope {
   JobCapture capture_jobs(uint64_t max_output_bytes = UINT64_MAX, const GroupScope& groups = {});
   /// The output that `capture_jobs` would save with no limit.
   uint64_t sum_output_bytes() const;
+  /// The bytes of a capture of all jobs besides their output.
+  uint64_t sum_record_bytes() const;
+  /// Above `max_bytes` for all finished jobs together, the oldest of them keep only the end of their output.
+  void limit_finished_output(uint64_t max_bytes);
 
   /// While locked, requests that create or control a job wait, and no process is started. Steps and barriers go on.
   /// After this node's first unlock, a start that a job's home decided before its own lock still completes here:

@@ -7,6 +7,7 @@
 #include "leader/cuts/retention.h"
 #include "leader/disks/disk_health.h"
 #include "leader/disks/holder_disks.h"
+#include "leader/disks/returned_disks.h"
 #include "leader/membership/drop_policy.h"
 #include "leader/power/power_supervisor.h"
 #include "leader/status.h"
@@ -40,6 +41,7 @@ GenerationLeader::GenerationLeader(const LeaderContext& context, Store& store, L
 Future<> GenerationLeader::start() {
   run_in_background("handling node failures", failures_.run());
   run_in_background("dropping lost nodes", views_.run());
+  run_in_background("verifying returned disks", verify_returned_disks(*this, context_, store_));
   run_in_background("recording the disks' states", watch_disk_states(*this, context_, reclaimer_));
   RecordWriter::Mutation fail_open_cut = [](ClusterRecord& record) -> Result<> {
     record.preparing_cut = kNoCut;
@@ -74,7 +76,8 @@ void GenerationLeader::prepare_heartbeat(wire::HeartbeatT& heartbeat) {
   }
   heartbeat.sharing_counts = count_sharing_holders(context_);
   if (has_reports_) {
-    credit_.add_grants(heartbeat, cuts_.update_max_flush_time());
+    reclaimer_.set_credit_kept(
+        credit_.add_grants(heartbeat, cuts_.update_max_flush_time(), reclaimer_.may_free_space()));
   }
 }
 
@@ -204,6 +207,11 @@ Future<std::shared_ptr<const LoadedCut>> GenerationLeader::load_backup(SharedFil
 
 Future<> GenerationLeader::pin_cut(wire::PinCutRequestT request) {
   co_await messenger_.get_requests().confirm_ticket(request.ticket);
+  // The blobs of a pinned cut stay beside those of the next checkpoint and of the freeze that replaces it.
+  if (const auto parts = select_cut_parts(context_.get_record(), request.cut);
+      request.is_pinned && parts && !std::ranges::all_of(*parts, &wire::StoredCutT::is_pinned)) {
+    co_await reclaimer_.make_room_for_blobs(fmt::format("a pin of cut {}", parts->front().id), false);
+  }
   AsyncMutex::Lock client_lock = co_await context_.writer.lock_client_queue();
   reclaimer_.request_sweep();
   RecordWriter::Mutation pin = [request](ClusterRecord& record) { return set_cut_pinned(record, request); };

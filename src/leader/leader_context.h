@@ -6,6 +6,17 @@
 
 namespace floe {
 
+/// The result of `verify_returned_disks`.
+struct VerifiedDisks {
+  Generation generation = 0;
+  /// The members whose fragments counted as missing, in ascending order.
+  std::vector<NodeId> absent_nodes;
+  /// The other nodes that have a lost slot in the placement map.
+  std::map<NodeId, uint64_t> returned_process_ids;
+  /// How many more fragments every live stripe could lose.
+  int redundancy = -1;
+};
+
 /// The tools that each of the leader's operations works with.
 struct LeaderContext {
   const NodeOptions& options;
@@ -22,6 +33,8 @@ struct LeaderContext {
   std::shared_ptr<void> verification_token = std::make_shared<bool>();
   /// The roots that they read. Sweeps keep their stripes while there is room, even if their cuts expire.
   mutable std::vector<std::weak_ptr<const wire::BlobT>> verified_roots;
+
+  mutable VerifiedDisks verified_disks;
 
   /// The reference is valid until the next suspension.
   const ClusterRecord& get_record() const { return writer.get_record(); }

@@ -15,6 +15,7 @@
 #include "leader/cuts/unsynced_files.h"
 #include "leader/disks/disk_health.h"
 #include "leader/disks/holder_disks.h"
+#include "leader/disks/returned_disks.h"
 #include "leader/power/power_supervisor.h"
 #include "leader/restore/cut_reader.h"
 #include "store/layout.h"
@@ -34,9 +35,7 @@ wire::NodeState get_node_state(wire::MemberState state) {
   }
 }
 
-int get_cut_redundancy(const ClusterRecord& record, uint32_t volatile_disk_count,
-                       const std::vector<NodeId>& missing_disks) {
-  const int redundancy = predict_redundancy(*record.placement, missing_disks);
+int get_cut_redundancy(int redundancy, uint32_t volatile_disk_count) {
   return redundancy < 0 ? redundancy : std::max(0, redundancy - static_cast<int>(volatile_disk_count));
 }
 
@@ -48,7 +47,7 @@ wire::CutHealthT describe_cut_health(const ClusterRecord& record, const LastCuts
       std::ranges::max(cuts, {}, &wire::StoredCutT::nonlocal_disk_count)->nonlocal_disk_count;
   wire::CutHealthT health;
   health.redundancy = health.redundancy_with_silent_nodes =
-      get_cut_redundancy(record, nonlocal_disk_count, list_unreliable_disks(record));
+      get_cut_redundancy(predict_redundancy(*record.placement, list_unreliable_disks(record)), nonlocal_disk_count);
   health.target_redundancy =
       std::min<int>(store::kMaxParityCount, static_cast<int>(list_infrastructure_nodes(record).size()) - 1);
   if (std::ranges::any_of(list_pending_migrations(*record.placement), &PendingMigration::is_rebuild)) {
@@ -84,10 +83,10 @@ void add_disk_reports(const LeaderContext& context, const LastCuts& cuts, wire::
   for (const wire::StoredCutT* cut : cuts) {
     volatile_disk_count = std::max(volatile_disk_count, count_volatile_disks(context, *cut));
   }
-  health.redundancy =
-      get_cut_redundancy(context.get_record(), volatile_disk_count, list_faulty_or_silent_disks(context));
+  health.redundancy = get_cut_redundancy(predict_verified_redundancy(context, list_faulty_or_silent_disks(context)),
+                                         volatile_disk_count);
   health.redundancy_with_silent_nodes =
-      get_cut_redundancy(context.get_record(), volatile_disk_count, list_faulty_disks(context));
+      get_cut_redundancy(predict_verified_redundancy(context, list_faulty_disks(context)), volatile_disk_count);
   if (health.rebuilt_fraction >= 0 && progress.stripe_count > 0) {
     health.rebuilt_fraction = static_cast<double>(progress.done_count) / static_cast<double>(progress.stripe_count);
   }
@@ -269,8 +268,9 @@ void add_missing_jobs(const ClusterRecord& record, const Monitor::Jobs& reported
 
 void limit_redundancy(const LeaderContext& context, wire::CutReplyT& reply) {
   if (const wire::StoredCutT* cut = find_cut(context.get_record(), reply.cut)) {
-    const int redundancy = get_cut_redundancy(context.get_record(), count_volatile_disks(context, *cut),
-                                              list_faulty_or_silent_disks(context));
+    const int redundancy =
+        get_cut_redundancy(predict_verified_redundancy(context, list_faulty_or_silent_disks(context)),
+                           count_volatile_disks(context, *cut));
     reply.redundancy = std::min<uint32_t>(reply.redundancy, std::max(redundancy, 0));
   }
 }

@@ -172,6 +172,7 @@ class Job : public AsyncScope {
   wire::RecordJobLocationRequestT make_location_request(NodeId home);
   /// Returns the job for its next home. Requires `can_export()`. The caller then destroys this object.
   wire::AdoptJobRequestT export_job(uint64_t output_offset);
+  void drop_old_output(size_t max_size) { output_.drop_old_chunks(max_size); }
   OutputLog take_output() { return std::move(output_); }
   /// Makes the hosts report to this home, and bypass the finished hosts.
   void redirect_hosts();

@@ -255,6 +255,30 @@ uint64_t JobHome::sum_output_bytes() const {
   return byte_count;
 }
 
+uint64_t JobHome::sum_record_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [name, job] : jobs_) {
+    byte_count += estimate_record_size(job->get_record());
+  }
+  return byte_count;
+}
+
+void JobHome::limit_finished_output(uint64_t max_bytes) {
+  constexpr uint64_t kMinKeptSize = uint64_t{32} << 10;
+  std::vector<Job*> finished_jobs;
+  for (const auto& [name, job] : jobs_) {
+    if (job->get_record().state >= wire::JobState::kDone && !jobs_in_transit_.contains(name)) {
+      finished_jobs.push_back(job.get());
+    }
+  }
+  std::ranges::stable_sort(finished_jobs, std::greater(),
+                           [](const Job* job) { return job->get_record().creation_index; });
+  for (Job* job : finished_jobs) {
+    job->drop_old_output(std::clamp<uint64_t>(max_bytes, kMinKeptSize, OutputLog::kMaxRetainedSize));
+    max_bytes -= std::min(max_bytes, job->get_output().get_stored_size());
+  }
+}
+
 JobCapture JobHome::capture_jobs(uint64_t max_output_bytes, const GroupScope& groups) const {
   std::vector<uint64_t> output_sizes;
   output_sizes.reserve(jobs_.size());
@@ -272,6 +296,7 @@ JobCapture JobHome::capture_jobs(uint64_t max_output_bytes, const GroupScope& gr
       continue;  // Its creation has not been acknowledged.
     }
     records.push_back(job->capture_record(max_output_size));
+    trim_finished_command(records.back());
     capture.jobs.push_back(summarize_record(records.back()));
     capture.jobs.back().is_interrupted_by_cut =
         records.back().state == wire::JobState::kInterrupted && job->get_record().state == wire::JobState::kRunning;

@@ -37,6 +37,8 @@ class JobHome : public AsyncScope {
   Future<> measure_files(Duration timeout, GroupScope groups);
   JobCapture capture_jobs(uint64_t max_output_bytes, const GroupScope& groups) const;
   uint64_t sum_output_bytes() const;
+  uint64_t sum_record_bytes() const;
+  void limit_finished_output(uint64_t max_bytes);
   void set_locked(bool is_locked);
   Future<> restore_jobs(Buffer snapshot, bool is_paused, std::optional<std::vector<std::string>> names);
   bool end_group(const std::string& group);

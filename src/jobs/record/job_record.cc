@@ -54,6 +54,34 @@ Result<> validate_command(const wire::RunJobRequestT& request) {
   return Ok{};
 }
 
+constexpr size_t kStoredJobOverhead = 128;
+
+/// A later command of a batch allocation is compared with that of the ended job.
+bool is_command_needed(const wire::JobRecordT& record) {
+  return record.state < wire::JobState::kDone || !record.request->allocation_id.empty();
+}
+
+/// Each string also has a length, an offset and padding.
+uint64_t sum_string_bytes(const std::vector<std::string>& strings) {
+  uint64_t byte_count = 0;
+  for (const std::string& text : strings) {
+    byte_count += text.size() + 3 * sizeof(uint32_t);
+  }
+  return byte_count;
+}
+
+uint64_t estimate_command_size(const wire::RunJobRequestT& request) {
+  return sum_string_bytes(request.arguments) + sum_string_bytes(request.environment);
+}
+
+uint64_t estimate_size_without_command(const wire::RunJobRequestT& request) {
+  constexpr uint64_t kFixedRecordSize = 512;
+  return kFixedRecordSize + request.program.size() + request.working_directory.size() +
+         request.task_count * (sizeof(wire::TaskRecord) + sizeof(wire::TaskEstimate)) +
+         sum_string_bytes(request.program_files) + sum_string_bytes(request.dependency_files) +
+         sum_string_bytes(request.append_files);
+}
+
 Result<std::vector<wire::JobRecordT>> parse_snapshot(const Buffer& bytes) {
   // A snapshot may be a slice of a manifest, which need not be aligned.
   const auto snapshot = wire::deserialize<wire::JobSnapshotT>(Buffer::copy_from(bytes.span()).span());
@@ -226,19 +254,44 @@ void interrupt_step(wire::JobRecordT& record, uint64_t end_step_index) {
   }
 }
 
+// HOME locates the undo logs.
+void trim_finished_command(wire::JobRecordT& record) {
+  if (!is_command_needed(record)) {
+    record.request->arguments.resize(1);
+    std::erase_if(record.request->environment, [](const std::string& entry) { return !entry.starts_with("HOME="); });
+  }
+}
+
+uint64_t estimate_record_size(const wire::RunJobRequestT& request) {
+  return estimate_size_without_command(request) + estimate_command_size(request);
+}
+
+uint64_t estimate_record_size(const wire::JobRecordT& record) {
+  return estimate_size_without_command(*record.request) +
+         (is_command_needed(record) ? estimate_command_size(*record.request)
+                                    : record.request->arguments.front().size()) +
+         sum_string_bytes(record.accepted_files) + sum_string_bytes(record.loaded_files) +
+         sum_string_bytes(record.untruncated_files) + sum_string_bytes(record.damaged_files) + record.reason.size();
+}
+
 Buffer serialize_snapshot(const std::vector<wire::JobRecordT>& records) {
   if (records.empty()) {
     return {};
   }
-  wire::JobSnapshotT snapshot;
-  snapshot.format_version = kJobSnapshotVersion;
+  // A builder that grew would hold the jobs' output twice.
+  size_t size = 0;
+  for (const wire::JobRecordT& record : records) {
+    size += wire::serialize(record).size() + kStoredJobOverhead;
+  }
+  flatbuffers::FlatBufferBuilder builder(size + kStoredJobOverhead);
+  std::vector<flatbuffers::Offset<wire::StoredJob>> jobs;
   for (const wire::JobRecordT& record : records) {
     const Buffer bytes = wire::serialize(record);
-    const auto* first = reinterpret_cast<const uint8_t*>(bytes.data());
-    snapshot.jobs.push_back(std::make_unique<wire::StoredJobT>());
-    snapshot.jobs.back()->record.assign(first, first + bytes.size());
+    jobs.push_back(wire::CreateStoredJob(
+        builder, builder.CreateVector(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size())));
   }
-  return wire::serialize(snapshot);
+  builder.Finish(wire::CreateJobSnapshot(builder, kJobSnapshotVersion, builder.CreateVector(jobs)));
+  return wire::release_buffer(builder);
 }
 
 Result<std::vector<wire::JobRecordT>> deserialize_snapshot(const Buffer& snapshot) {

@@ -52,6 +52,13 @@ uint64_t get_end_step_index(const wire::JobRecordT& record);
 /// use. If the job is restartable and all tasks are in the same step, they repeat it. Otherwise the job is interrupted.
 void interrupt_step(wire::JobRecordT& record, uint64_t end_step_index);
 
+/// Removes the arguments and the environment of a job that is done or has failed, except what is still read.
+void trim_finished_command(wire::JobRecordT& record);
+/// The bytes of `request` in a snapshot, with the rest of a record other than its output.
+uint64_t estimate_record_size(const wire::RunJobRequestT& request);
+/// The same after `trim_finished_command`.
+uint64_t estimate_record_size(const wire::JobRecordT& record);
+
 Buffer serialize_snapshot(const std::vector<wire::JobRecordT>& records);
 /// Returns valid records, or kDataLoss. An empty `snapshot` has none.
 Result<std::vector<wire::JobRecordT>> deserialize_snapshot(const Buffer& snapshot);

@@ -175,10 +175,10 @@ uint64_t OutputLog::get_charged_size(size_t chunk_index) const {
   return end_offset_ - chunks_[chunk_index].offset + (chunks_.size() - chunk_index) * kChunkOverhead;
 }
 
-void OutputLog::drop_old_chunks() {
+void OutputLog::drop_old_chunks(size_t max_size) {
   while (!chunks_.empty()) {
     const bool is_unread = reader_cursor_ && *reader_cursor_ < get_start_offset() + chunks_.front().text.size();
-    if (get_charged_size(0) <= (is_unread ? kMaxSpoolSize : kMaxRetainedSize) && chunks_.size() <= kMaxChunkCount) {
+    if (get_charged_size(0) <= (is_unread ? kMaxSpoolSize : max_size) && chunks_.size() <= kMaxChunkCount) {
       return;
     }
     chunks_.pop_front();

@@ -44,6 +44,8 @@ class OutputLog {
 
   /// Sets the offset up to which the attached reader has consumed the output. Without one there is no reader.
   void set_reader_cursor(std::optional<uint64_t> cursor);
+  /// Drops the oldest output beyond `max_size` that the reader, if any, has consumed.
+  void drop_old_chunks(size_t max_size = kMaxRetainedSize);
   bool has_reader() const { return reader_cursor_.has_value(); }
   uint64_t get_unread_size() const { return end_offset_ - std::min(reader_cursor_.value_or(end_offset_), end_offset_); }
 
@@ -72,7 +74,6 @@ class OutputLog {
   void flush_stream(Stream stream);
   void append_text(int32_t task_index, bool is_stderr, std::string_view text);
   void append_bytes(bool is_stderr, std::string_view text);
-  void drop_old_chunks();
   /// The memory that the chunks from `chunk_index` on are charged for.
   uint64_t get_charged_size(size_t chunk_index) const;
 

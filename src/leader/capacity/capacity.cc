@@ -7,6 +7,7 @@
 #include "base/pages.h"
 #include "control/dirty_credit.h"
 #include "leader/disks/holder_disks.h"
+#include "store/flush_schedule.h"
 #include "store/holder_selector.h"
 #include "store/holder_space.h"
 #include "store/placement.h"
@@ -48,32 +49,58 @@ double get_even_share(const LeaderContext& context, double page_bytes) {
   return page_bytes * get_amplification(context) / static_cast<double>(holder_count);
 }
 
-/// The page bytes per second that the sets of `holders` can store, each without its `lost_count` fastest holders.
-double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders, size_t lost_count = 0) {
+/// The reachable holders of each set of `holders`, without its `lost_count` fastest.
+std::vector<std::vector<FlushSchedule::Holder>> list_set_rates(const LeaderContext& context,
+                                                               const std::vector<NodeId>& holders, size_t lost_count) {
   const double amplification = get_amplification(context);
-  double total_rate = 0;
-  for (const auto& set : list_writable_sets(plan_holders(context.get_record(), holders))) {
-    std::vector<double> rates;
-    for (const NodeId node : set) {
+  std::vector<std::vector<FlushSchedule::Holder>> sets;
+  for (const auto& nodes : list_writable_sets(plan_holders(context.get_record(), holders))) {
+    std::vector<FlushSchedule::Holder>& set = sets.emplace_back();
+    for (const NodeId node : nodes) {
       // A holder's link is assumed to receive as fast as it sends.
       const wire::NodeReportT& report = context.monitor.get_report(node);
       const double link_rate = std::max(report.drain_rate, report.shared_drain_rate * amplification);
       if (report.disk_rate > 0 && context.monitor.is_reachable(node)) {
-        rates.push_back(link_rate > 0 ? std::min(report.disk_rate, link_rate) : report.disk_rate);
+        set.push_back({.rate = link_rate > 0 ? std::min(report.disk_rate, link_rate) : report.disk_rate,
+                       .free_bytes = static_cast<double>(get_free_bytes(report))});
       }
     }
-    std::ranges::sort(rates);
-    for (size_t count = 0; count < lost_count && rates.size() > 1; ++count) {
-      rates.pop_back();
+    std::ranges::stable_sort(set, {}, &FlushSchedule::Holder::rate);
+    for (size_t count = 0; count < lost_count && set.size() > 1; ++count) {
+      set.pop_back();
     }
+  }
+  return sets;
+}
+
+/// The page bytes per second that those sets can store while no disk is full.
+double sum_set_rates(const LeaderContext& context, const std::vector<NodeId>& holders, size_t lost_count = 0) {
+  double total_rate = 0;
+  for (const auto& set : list_set_rates(context, holders, lost_count)) {
+    std::vector<double> rates;
+    std::ranges::transform(set, std::back_inserter(rates), &FlushSchedule::Holder::rate);
     total_rate += store::compute_set_rate(std::move(rates));
   }
   return total_rate;
 }
 
+/// The margin of a prediction also applies to the free space, since the bytes that miss a fast disk may take far
+/// longer.
+FlushSchedule make_flush_schedule(const LeaderContext& context, const std::vector<NodeId>& holders, size_t lost_count) {
+  FlushSchedule schedule;
+  for (std::vector<FlushSchedule::Holder>& set : list_set_rates(context, holders, lost_count)) {
+    for (FlushSchedule::Holder& holder : set) {
+      holder.free_bytes /= kPredictionMargin;
+    }
+    schedule.add_set(std::move(set));
+  }
+  return schedule;
+}
+
 /// With a null `dirty_count`, no page is dirty.
 Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeReportT::*dirty_count,
-                            const PageCounts& added_credit, double cluster_rate, bool has_latency = true) {
+                            const PageCounts& added_credit, double cluster_rate, bool has_latency = true,
+                            size_t lost_count = 0) {
   const std::vector<NodeId> nodes = list_participants(context.get_record());
   std::vector<FlushLoad> loads;
   double total_bytes = kPageSize;
@@ -92,10 +119,14 @@ Duration predict_flush_time(const LeaderContext& context, uint64_t wire::NodeRep
   }
   // The other disks take the share of those that are full, or become so.
   const double slowdown = measure_free_space(context, 1).find_share(total_bytes) / get_even_share(context, total_bytes);
-  double seconds = predict_drain_seconds(loads, cluster_rate / std::max(1.0, slowdown));
+  const double slowed_rate = predict_slowed_rate(context, list_holders(context.get_record()), total_bytes, lost_count);
+  cluster_rate = std::min(cluster_rate / std::max(1.0, slowdown), slowed_rate);
+  double seconds = predict_drain_seconds(loads, cluster_rate);
   if (is_saturated) {
     seconds = std::max(seconds - kDiskBatchSeconds, predict_drain_seconds(loads, std::numeric_limits<double>::max()));
   }
+  const double leader_rate = context.monitor.get_report(context.options.id).drain_rate;
+  seconds += leader_rate > 0 ? estimate_root_bytes(context) / leader_rate : 0;
   // A cut commits twice, and its broadcasts, manifests and root take about as long as a third commit.
   return from_seconds(kPredictionMargin * (seconds + 3 * to_seconds(context.broadcaster.get_commit_time())));
 }
@@ -154,6 +185,24 @@ double get_credited_drain_rate(const LeaderContext& context, const std::vector<N
                     get_cluster_drain_rate(context, holders));
 }
 
+double predict_slowed_rate(const LeaderContext& context, const std::vector<NodeId>& holders, double page_bytes,
+                           size_t lost_count) {
+  return std::max(1.0, make_flush_schedule(context, holders, lost_count).find_slowed_rate(page_bytes));
+}
+
+// If the disks are full by then, the limit is their space, which `measure_disk_space` gives.
+uint64_t count_slowed_pages(const LeaderContext& context, Duration flush_time) {
+  const auto count_pages_in_time = [&](size_t lost_count, double seconds) {
+    const FlushSchedule schedule = make_flush_schedule(context, list_holders(context.get_record()), lost_count);
+    return schedule.is_slowed_by(seconds) && seconds < schedule.get_end_seconds()
+               ? to_byte_count(schedule.get_page_bytes(seconds) - sum_blob_bytes(context)) / kPageSize
+               : UINT64_MAX;
+  };
+  return std::max(kMinCreditPageCount * list_participants(context.get_record()).size(),
+                  std::min(count_pages_in_time(0, to_seconds(flush_time)),
+                           count_pages_in_time(store::kMaxParityCount, kMaxDegradedSlowdown * to_seconds(flush_time))));
+}
+
 DiskSpace measure_disk_space(const LeaderContext& context) {
   const std::vector<NodeId> holders = list_holders(context.get_record());
   const wire::PlacementMapT placement = plan_holders(context.get_record(), holders);
@@ -167,13 +216,19 @@ DiskSpace measure_disk_space(const LeaderContext& context) {
     pending_bytes += contains_node(holders, node) ? 0 : static_cast<double>(used_bytes);
   }
   const double amplification = get_amplification(context);
+  space.blob_bytes = to_byte_count(sum_blob_bytes(context) * amplification);
+  // The space above kMaxFillFraction holds manifests and roots of the usual size.
+  const auto excess_blob_bytes =
+      static_cast<double>(space.blob_bytes - std::min(space.blob_bytes, space.capacity_bytes / 16));
+  pending_bytes += excess_blob_bytes;
   const auto get_room = [&](double fill_fraction) {
     return to_byte_count(measure_free_space(context, fill_fraction).get_page_bytes() * amplification - pending_bytes);
   };
   space.writable_bytes = get_room(kMaxWriterFillFraction);
   space.reservable_bytes =
       std::min(get_room(kMaxFillFraction),
-               to_byte_count(measure_free_space(context, kMaxFillFraction).get_degraded_page_bytes() * amplification));
+               to_byte_count(measure_free_space(context, kMaxFillFraction).get_degraded_page_bytes() * amplification -
+                             excess_blob_bytes));
   // With more credit than room, a node would stall at its share of the room while other nodes leave theirs unused.
   space.reservable_bytes =
       std::min(space.reservable_bytes, std::max(space.writable_bytes, space.get_exhaustion_margin()));
@@ -238,7 +293,8 @@ Duration predict_degraded_freeze_time(const LeaderContext& context, const PageCo
   const double degraded_rate = sum_set_rates(context, list_holders(context.get_record()), store::kMaxParityCount);
   return kRequestTime + predict_boundary_wait(context) +
          predict_flush_time(context, &wire::NodeReportT::dirty_forecast_count, added_credit,
-                            std::clamp(degraded_rate, 1.0, get_cluster_drain_rate(context)));
+                            std::clamp(degraded_rate, 1.0, get_cluster_drain_rate(context)), true,
+                            store::kMaxParityCount);
 }
 
 Duration get_freeze_reserve(const LeaderContext& context, Duration total_time) {

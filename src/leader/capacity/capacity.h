@@ -26,6 +26,8 @@ struct DiskSpace {
   uint64_t reservable_bytes = 0;
   /// What the dirty pages and the manifests of a cut take now.
   uint64_t flush_bytes = 0;
+  /// The part of that which no writeback removes: the manifests, with the jobs' records and output, and the roots.
+  uint64_t blob_bytes = 0;
   /// The room until the disks are full.
   uint64_t free_bytes = 0;
 
@@ -33,6 +35,8 @@ struct DiskSpace {
   uint64_t get_exhaustion_margin() const { return capacity_bytes / 32; }
   /// What the holders keep free for the flush of a cut.
   uint64_t get_reserved_bytes() const { return flush_bytes + flush_bytes / 8; }
+  /// Whether a freeze still fits if the manifests and roots of one more cut or image are retained.
+  bool has_room_for_blobs() const { return get_reserved_bytes() + blob_bytes + get_exhaustion_margin() <= free_bytes; }
   double get_reserved_fraction() const {
     return static_cast<double>(get_reserved_bytes()) / static_cast<double>(free_bytes + 1);
   }
@@ -48,6 +52,14 @@ double get_needed_capacity(double region_bytes, double extra_cut_bytes);
 uint64_t get_degraded_share(const LeaderContext& context, double page_bytes);
 /// The pages that the disks store in the time that `page_count` would take if no disk were, or became, full.
 uint64_t count_flushable_pages(const LeaderContext& context, uint64_t page_count);
+
+/// The pages that the disks store in `flush_time`, or in twice that if each set loses its two fastest holders, although
+/// some become full and leave the rest to the others. UINT64_MAX if none or all of them are full by then.
+uint64_t count_slowed_pages(const LeaderContext& context, Duration flush_time);
+/// The mean rate at which `holders`, without the `lost_count` fastest of each set, store `page_bytes`. It is positive,
+/// and infinite unless some become full on the way.
+double predict_slowed_rate(const LeaderContext& context, const std::vector<NodeId>& holders, double page_bytes,
+                           size_t lost_count = 0);
 
 /// The disk bytes that one byte of a page takes.
 double get_amplification(const LeaderContext& context);

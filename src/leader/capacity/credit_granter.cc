@@ -5,7 +5,9 @@
 #include <limits>
 
 #include "base/pages.h"
+#include "base/probe.h"
 #include "control/timing.h"
+#include "leader/disks/holder_disks.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -18,6 +20,14 @@ constexpr int kRevisionRoundCount = 3;
 uint64_t subtract_reserve(uint64_t page_count, uint64_t reserved_count, size_t node_count) {
   return page_count -
          std::min(reserved_count, page_count - std::min<uint64_t>(page_count, kMinCreditPageCount * node_count));
+}
+
+uint64_t sum_reserved_pages(const LeaderContext& context) {
+  uint64_t page_count = 0;
+  for (const NodeId node : list_participants(context.get_record())) {
+    page_count += context.monitor.get_report(node).reserved_page_count;
+  }
+  return page_count;
 }
 
 /// Whether no cut, migration or stalled writer needs the disks.
@@ -47,31 +57,35 @@ double CreditGranter::get_drain_rate() const {
 }
 
 uint64_t CreditGranter::count_pages_in_time(Duration flush_time, size_t node_count) const {
-  return std::max(get_max_credit(get_drain_rate(), flush_time, 0), kMinCreditPageCount * node_count);
+  const auto blob_bytes = static_cast<uint64_t>(sum_blob_bytes(context_));
+  return std::max(get_max_credit(get_drain_rate(), flush_time, blob_bytes), kMinCreditPageCount * node_count);
 }
 
 uint64_t CreditGranter::update_time_limit(StableLimit& stable_limit, std::span<const CreditDemand> demands) const {
   stable_limit.update(count_pages_in_time(flush_time_, demands.size()),
                       std::ranges::any_of(demands, &CreditDemand::is_short));
-  return std::min(stable_limit.get_value(), count_pages_in_time(max_flush_time_.value_or(kForever), demands.size()));
+  return std::min({stable_limit.get_value(), count_pages_in_time(max_flush_time_.value_or(kForever), demands.size()),
+                   count_slowed_pages(context_, std::min(flush_time_, max_flush_time_.value_or(kForever)))});
 }
 
 uint64_t CreditGranter::get_total_credit(uint64_t time_limit, const DiskSpace& space) const {
   const double space_limit = static_cast<double>(space.reservable_bytes) / (get_amplification(context_) * kPageSize);
-  const std::vector<NodeId> nodes = list_participants(context_.get_record());
-  uint64_t reserved_count = 0;
-  for (const NodeId node : nodes) {
-    reserved_count += context_.monitor.get_report(node).reserved_page_count;
-  }
   return subtract_reserve(std::min(count_flushable_pages(context_, time_limit), static_cast<uint64_t>(space_limit)),
-                          reserved_count, nodes.size());
+                          sum_reserved_pages(context_), list_participants(context_.get_record()).size());
 }
 
-void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time) {
+bool CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time,
+                               bool may_free_space) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::vector<CreditDemand> demands;
   uint64_t held_count = 0;
+  uint64_t working_set_count = 0;
+  uint64_t dirty_count = 0;
+  uint64_t image_count = 0;
   for (const NodeId node : nodes) {
+    working_set_count += context_.monitor.get_report(node).working_set_count;
+    dirty_count += context_.monitor.get_report(node).dirty_count;
+    image_count += context_.monitor.get_report(node).image_count;
     NodeGrants& grants = grants_[node];
     if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
       grants.highest_unconfirmed = grants.last;
@@ -95,7 +109,20 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
   }
   const DiskSpace space = measure_disk_space(context_);
   const double stored_page_size = get_amplification(context_) * kPageSize;
-  const std::vector<uint64_t> counts = allocate_credit(demands, get_total_credit(time_limit, space));
+  uint64_t total_count = get_total_credit(time_limit, space);
+  double writable_count = static_cast<double>(space.writable_bytes) / stored_page_size;
+  const uint64_t kept_count = std::min(working_set_count + working_set_count / 2,
+                                       subtract_reserve(time_limit, sum_reserved_pages(context_), nodes.size()));
+  // Pages that no longer fit in the narrow stripes after a loss of holders must be written now.
+  const bool is_credit_kept =
+      may_free_space && kept_count > total_count &&
+      (dirty_count <= total_count + total_count / 8 + image_count || space.reservable_bytes >= space.writable_bytes);
+  if (is_credit_kept) {
+    count_probe<"control.credit_kept_without_space">();
+    writable_count = std::min(writable_count, static_cast<double>(total_count + image_count));
+    total_count = kept_count;
+  }
+  const std::vector<uint64_t> counts = allocate_credit(demands, total_count);
 
   double granted_count = 1;
   heartbeat.credit_grants.resize(nodes.empty() ? 0 : to_index(nodes.back()) + 1);
@@ -108,7 +135,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
     heartbeat.credit_grants[to_index(nodes[index])] = static_cast<uint32_t>(counts[index]);
     granted_count += static_cast<double>(counts[index]);
   }
-  heartbeat.space_factor = static_cast<double>(space.writable_bytes) / stored_page_size / granted_count;
+  heartbeat.space_factor = writable_count / granted_count;
   heartbeat.reserved_space_fraction = space.get_reserved_fraction();
   const auto battery_writer_count = std::ranges::count_if(nodes, [this](NodeId node) {
     const wire::NodeReportT& report = context_.monitor.get_report(node);
@@ -123,6 +150,7 @@ void CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
       get_degraded_share(context_, std::max(granted_count, static_cast<double>(held_count)) * kPageSize);
   heartbeat.is_overcommitted = held_count > time_limit;
   heartbeat.may_write_cold_pages = are_disks_idle(context_) && space.writable_bytes > space.capacity_bytes / 4;
+  return is_credit_kept;
 }
 
 // The other nodes are assumed to confirm the loss of their unused credit at once.

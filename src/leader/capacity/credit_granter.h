@@ -14,7 +14,10 @@ class CreditGranter : public AsyncScope {
   explicit CreditGranter(const LeaderContext& context) : context_(context) {}
 
   /// `max_flush_time` is set while a freeze waits for jobs, and then replaces the countdown of a UPS as the limit.
-  void add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time);
+  /// With `may_free_space`, the working sets keep their credit despite a lack of space, and writers wait for the space.
+  /// A lower credit would force writeback, which fills the disks with pages that the next step replaces. Returns
+  /// whether any credit was kept.
+  bool add_grants(wire::HeartbeatT& heartbeat, std::optional<Duration> max_flush_time, bool may_free_space);
   /// Returns the credit that the next heartbeats would add for each node whose writers can use it at once.
   PageCounts forecast_credit() const;
   /// Sends heartbeats ahead of their period, and completes when the grants reflect the demand at the time of the call.
@@ -40,7 +43,8 @@ class CreditGranter : public AsyncScope {
   double get_drain_rate() const;
   /// The pages that the cluster can flush in `flush_time` at its present rates.
   uint64_t count_pages_in_time(Duration flush_time, size_t node_count) const;
-  /// Updates `stable_limit`, and returns its value, or less if `max_flush_time_` requires that.
+  /// Updates `stable_limit`, and returns its value, or less if `max_flush_time_` or `count_slowed_pages` requires
+  /// that. Those have no hysteresis.
   uint64_t update_time_limit(StableLimit& stable_limit, std::span<const CreditDemand> demands) const;
   /// The part of `time_limit` that the disks have room for, and that the saves of MPI jobs leave.
   uint64_t get_total_credit(uint64_t time_limit, const DiskSpace& space) const;

@@ -62,7 +62,9 @@ std::unique_ptr<wire::ThrottleT> find_throttle(const LeaderContext& context) {
     throttle->cause = lacks_memory ? wire::ThrottleCause::kMemory : wire::ThrottleCause::kLink;
     working_set_count = worst_report->working_set_count;
     credit_count = worst_report->max_credit_count;
-  } else if (is_limited_by_space(context, credit_count, flushable_count)) {
+  } else if (is_limited_by_space(context, credit_count, flushable_count) ||
+             count_slowed_pages(context, get_flush_time_budget(deadline)) <
+                 std::min(flushable_count, get_required_credit(working_set_count)) / 4 * 3) {
     throttle->cause = wire::ThrottleCause::kSpace;
   }
   time_factor = std::max({1.0, time_factor, lacks_memory ? 0 : node_factor});

@@ -127,10 +127,12 @@ EarlyFlush CutAttempt::select_early_flush() const {
   if (!are_writes_needed || (is_awaiting_jobs_ && get_time_until_last_safe_moment() <= 0s)) {
     return EarlyFlush::kWithWritesStopped;
   }
-  const bool is_in_first_tenth = wait_deadline_ - context_.clock.now() > total_wait_time_ / 10 * 9;
-  return is_in_first_tenth && !has_held_jobs_ && list_unavailable_nodes(context_).empty()
-             ? EarlyFlush::kExceptOnHosts
-             : EarlyFlush::kWithWritesRunning;
+  // Without room for the dirty pages twice, their early flush would take the space that the rest of the step needs.
+  const DiskSpace space = measure_disk_space(context_);
+  const int deferred_tenth_count = space.writable_bytes < 2 * space.flush_bytes ? 3 : 1;
+  const bool may_defer = wait_deadline_ - context_.clock.now() > total_wait_time_ / 10 * (10 - deferred_tenth_count);
+  return may_defer && !has_held_jobs_ && list_unavailable_nodes(context_).empty() ? EarlyFlush::kExceptOnHosts
+                                                                                  : EarlyFlush::kWithWritesRunning;
 }
 
 void CutAttempt::update_early_flush() {
@@ -457,7 +459,8 @@ Future<CutRoots> CutAttempt::stop_and_capture(PageRun range) {
   if (is_by_region) {
     co_await context_.writer.wait_for_queued_updates();
   }
-  CutRoots roots = make_roots(context_.get_record(), groups_, is_image_);
+  const std::optional<PageRun> image_range = is_image_ ? std::optional(range) : std::nullopt;
+  CutRoots roots = make_roots(context_.get_record(), groups_, image_range);
   if (roots.empty()) {
     co_return make_error(ErrorCode::kNotFound, "{} has no region and no job", describe_groups(groups_));
   }
@@ -492,7 +495,7 @@ Future<CutRoots> CutAttempt::stop_and_capture(PageRun range) {
     preempt();
     co_return make_error(ErrorCode::kConflict, "the first named group was created at the stop point");
   }
-  co_return make_roots(context_.get_record(), groups_, is_image_);
+  co_return make_roots(context_.get_record(), groups_, image_range);
 }
 
 Future<SavedCut> CutAttempt::flush(CutRoots roots, Duration file_sync_timeout) {

@@ -57,13 +57,13 @@ void add_flushed_group(NodeId node, wire::FlushedGroupT flushed, SavedGroup& sav
 
 }  // namespace
 
-CutRoots make_roots(const ClusterRecord& record, const GroupScope& groups, bool is_image) {
+CutRoots make_roots(const ClusterRecord& record, const GroupScope& groups, std::optional<PageRun> image_range) {
   CutRoots roots;
-  for (const std::string& group : is_image ? std::vector{kDefaultGroup} : list_groups(record, groups)) {
+  for (const std::string& group : image_range ? std::vector{kDefaultGroup} : list_groups(record, groups)) {
     wire::CutRootT& root = roots[group];
     root.format_version = kCutFormatVersion;
     for (const auto& region : record.regions) {
-      if (is_image || region->group == group) {
+      if (image_range ? image_range->contains(region->first_page) : region->group == group) {
         root.regions.push_back(std::make_unique<wire::RegionT>(*region));
       }
     }

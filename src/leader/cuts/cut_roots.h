@@ -12,8 +12,9 @@ namespace floe {
 /// By group.
 using CutRoots = std::map<std::string, wire::CutRootT>;
 
-/// Returns the roots of `groups`, with only their regions. An image has one root, with every region.
-CutRoots make_roots(const ClusterRecord& record, const GroupScope& groups, bool is_image);
+/// Returns the roots of `groups`, with only their regions. The image of `image_range` has one root, with
+/// the regions that begin in that range.
+CutRoots make_roots(const ClusterRecord& record, const GroupScope& groups, std::optional<PageRun> image_range);
 
 /// Adds `replies`, those of `nodes` to the flush of `epoch`, to `roots`. Returns the cut, without its id and kind, once
 /// they are durable.

@@ -567,7 +567,12 @@ Future<> CutScheduler::wait_until_image_allowed() {
     }
     co_await when_any(stops_.wait_for_change(), sleep_for(context_.clock, kRetryDelay));
   }
-  co_return co_await wait_for_freeze_to_end();
+  co_await wait_for_freeze_to_end();
+  if (!is_frozen(context_.get_record()) && reclaimer_.lacks_room_for_blobs()) {
+    co_await reclaimer_.make_room_for_blobs("an export or snapshot");
+    co_return co_await wait_until_image_allowed();  // A freeze may have begun meanwhile.
+  }
+  co_return Ok{};
 }
 
 Future<> CutScheduler::wait_for_freeze_to_end() {

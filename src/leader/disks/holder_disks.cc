@@ -83,11 +83,35 @@ double get_needed_page_capacity(const ClusterRecord& record) {
   return get_needed_capacity(sum_region_bytes(record), 0);
 }
 
+double estimate_root_bytes(const LeaderContext& context) {
+  constexpr uint64_t kEntryOverheadBytes = 96;
+  constexpr uint64_t kMaxInlineBytes = 2048;
+  const ClusterRecord& record = context.get_record();
+  uint64_t byte_count = 0;
+  for (const auto& region : record.regions) {
+    byte_count += kEntryOverheadBytes + region->name.size() + region->group.size() +
+                  sizeof(uint64_t) * (region->job_ids.size() + region->shape.size());
+  }
+  // A root holds each short manifest itself.
+  for (const NodeId node : list_participants(record)) {
+    byte_count += kEntryOverheadBytes + std::min(context.monitor.get_report(node).manifest_bytes, kMaxInlineBytes);
+  }
+  return byte_count > kMaxInlineBytes ? static_cast<double>(byte_count) : 0;
+}
+
+double sum_blob_bytes(const LeaderContext& context) {
+  double byte_count = estimate_root_bytes(context);
+  for (const NodeId node : list_participants(context.get_record())) {
+    byte_count += static_cast<double>(context.monitor.get_report(node).manifest_bytes);
+  }
+  return byte_count;
+}
+
 double sum_flush_bytes(const LeaderContext& context) {
-  double byte_count = 0;
+  double byte_count = sum_blob_bytes(context);
   for (const NodeId node : list_participants(context.get_record())) {
     const wire::NodeReportT& report = context.monitor.get_report(node);
-    byte_count += static_cast<double>((report.dirty_count + report.image_count) * kPageSize + report.manifest_bytes);
+    byte_count += static_cast<double>((report.dirty_count + report.image_count) * kPageSize);
   }
   return byte_count;
 }

@@ -27,7 +27,11 @@ uint64_t get_free_bytes(const wire::NodeReportT& report, double fill_fraction = 
 double get_page_capacity(const LeaderContext& context, const std::vector<NodeId>& holders);
 /// The page capacity with which every region can be rewritten without end.
 double get_needed_page_capacity(const ClusterRecord& record);
-/// The page bytes that a cut would write now, the manifests included.
+/// An upper estimate of the page bytes of the roots that a cut would write now, or 0 if the record would hold them.
+double estimate_root_bytes(const LeaderContext& context);
+/// The same with the manifests.
+double sum_blob_bytes(const LeaderContext& context);
+/// The same with the dirty pages and the images.
 double sum_flush_bytes(const LeaderContext& context);
 /// Whether those fit in the free space of `holders`.
 bool can_store_flush(const LeaderContext& context, const std::vector<NodeId>& holders);

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "control/cut_format.h"
 #include "control/timing.h"
 #include "leader/capacity/capacity.h"
+#include "leader/cuts/cut_attempt.h"
 #include "leader/cuts/retention.h"
 #include "leader/membership/departures.h"
 #include "leader/restore/cut_reader.h"
@@ -48,9 +50,17 @@ Future<> Reclaimer::run() {
     if (!is_exhausted || is_requested_ || !are_all_nodes_present()) {
       last_progress_time_ = context_.clock.now();
     }
+    if (is_credit_kept_ && may_free_space() && !is_flushing_cut() && is_any_writer_stalled()) {
+      is_requested_ = true;
+      wait_start_time_ = wait_start_time_.value_or(context_.clock.now());
+    } else {
+      wait_start_time_.reset();
+    }
     if (is_sweep_due()) {
+      const uint64_t used_bytes = measure_disk_space(context_).used_bytes;
       last_progress_time_ = TimePoint::max();
       const Result<> result = co_await reclaim_space().as_result();
+      judge_sweep(result, used_bytes);
       is_requested_ |= !result;
       if (result.has_error(ErrorCode::kConflict)) {
         sweep_epoch_ = 0;  // A freeze may still need a sweep at its stop point.
@@ -61,6 +71,9 @@ Future<> Reclaimer::run() {
       last_progress_time_ = context_.clock.now();
     } else if (are_writers_blocked() && may_expire_restart_cut()) {
       co_await apply_expiry(expire_one_restart_cut);
+    } else if (trimmed_cut_ != get_newest_cut(context_.get_record()) && lacks_checkpoint_space()) {
+      trimmed_cut_ = get_newest_cut(context_.get_record());
+      co_await apply_expiry(expire_optional_cuts);
     }
   }
 }
@@ -70,14 +83,78 @@ SpacePressure Reclaimer::measure_pressure() const {
   if (space.writable_bytes >= space.flush_bytes + space.capacity_bytes / 8) {
     return SpacePressure::kNone;
   }
-  const bool is_any_stalled = std::ranges::any_of(list_participants(context_.get_record()), [this](NodeId node) {
-    return context_.monitor.get_report(node).is_short_of_credit;
-  });
   const bool is_full = space.writable_bytes < space.flush_bytes + space.get_exhaustion_margin();
-  return is_any_stalled && is_full ? SpacePressure::kExhausted : SpacePressure::kShort;
+  return is_full && is_any_writer_stalled() ? SpacePressure::kExhausted : SpacePressure::kShort;
 }
 
 bool Reclaimer::lacks_reserved_space() const { return measure_disk_space(context_).get_reserved_fraction() > 1; }
+
+bool Reclaimer::lacks_checkpoint_space() const {
+  if (context_.options.checkpoint_interval == 0s || stops_.get_freeze_state() != FreezeState::kRunning ||
+      stops_.get_directive()->capture_epoch != 0 || !has_tasks(context_) || !are_all_nodes_present()) {
+    return false;
+  }
+  const DiskSpace space = measure_disk_space(context_);
+  return space.reservable_bytes < space.flush_bytes + space.get_reserved_bytes();
+}
+
+bool Reclaimer::is_flushing_cut() const {
+  const std::unique_ptr<wire::DirectiveT> directive = stops_.get_directive();
+  return directive->capture_epoch == directive->cut_epoch && context_.get_record().preparing_cut != kNoCut;
+}
+
+bool Reclaimer::is_any_writer_stalled() const {
+  return std::ranges::any_of(list_participants(context_.get_record()),
+                             [this](NodeId node) { return context_.monitor.get_report(node).is_short_of_credit; });
+}
+
+// A migration needs the space that the credit leaves. Without a job, no step is known to rewrite the pages.
+bool Reclaimer::may_free_space() const {
+  const ClusterRecord& record = context_.get_record();
+  return has_tasks(context_) && !stops_.is_frozen() && !is_suspended() && !has_pending_migration(*record.placement) &&
+         (is_flushing_cut() || context_.clock.now() >= next_wait_time_ ||
+          get_newest_cut(record) != futile_sweep_cut_) &&
+         are_all_nodes_present();
+}
+
+// Writers whose pages do not fit in any case spend at most a tenth of their time on such waits.
+void Reclaimer::judge_sweep(const Result<>& result, uint64_t used_bytes) {
+  const DiskSpace space = measure_disk_space(context_);
+  const bool has_freed_space = space.used_bytes + space.capacity_bytes / 128 < used_bytes;
+  if (wait_start_time_ && (result ? !has_freed_space && !is_requested_ : !result.has_error(ErrorCode::kConflict))) {
+    count_probe<"control.futile_wait_for_space">();
+    const TimePoint now = context_.clock.now();
+    next_wait_time_ = now + 9 * (now - *std::exchange(wait_start_time_, std::nullopt) + kRetryDelay);
+    futile_sweep_cut_ = get_newest_cut(context_.get_record());
+  }
+}
+
+// `measure_disk_space` counts a holder that has not reported to this leader as full.
+bool Reclaimer::lacks_room_for_blobs() const {
+  return !measure_disk_space(context_).has_room_for_blobs() &&
+         std::ranges::all_of(list_holders(context_.get_record()),
+                             [this](NodeId node) { return context_.monitor.get_health(node).report.has_value(); });
+}
+
+Future<> Reclaimer::make_room_for_blobs(std::string purpose, bool may_expire_cuts) {
+  const auto can_sweep = [this] {
+    return stops_.get_freeze_state() == FreezeState::kRunning && are_all_nodes_present();
+  };
+  if (lacks_room_for_blobs() && can_sweep()) {
+    if (may_expire_cuts) {
+      co_await apply_expiry(expire_optional_cuts);
+    }
+    co_await with_timeout(context_.clock, sweep(), context_.options.deadline).as_result();
+  }
+  if (const DiskSpace space = measure_disk_space(context_); lacks_room_for_blobs()) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "the disks have no room for {}: {} are free, and {} are reserved for a freeze; unpin cuts, "
+                         "close some of the {} exports and snapshots, or free disk space",
+                         purpose, format_size(space.free_bytes), format_size(space.get_reserved_bytes()),
+                         context_.get_record().exports.size());
+  }
+  co_return Ok{};
+}
 
 bool Reclaimer::are_all_nodes_present() const {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());

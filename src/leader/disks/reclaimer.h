@@ -24,6 +24,14 @@ class Reclaimer : public AsyncScope {
   Future<> sweep();
   /// Frees the garbage. Then no sweep runs while the result exists, so a stripe needs no root.
   Future<std::shared_ptr<void>> suspend_sweeps();
+  /// See `DiskSpace::has_room_for_blobs`.
+  bool lacks_room_for_blobs() const;
+  /// Frees space if that holds. Fails with kNoSpace, naming `purpose`, if it still does.
+  Future<> make_room_for_blobs(std::string purpose, bool may_expire_cuts = true);
+  /// Whether writers that lack space should wait for it: a checkpoint is flushing, or no recent sweep was in vain.
+  bool may_free_space() const;
+  /// Whether the credit exceeds the space for that reason. A writer that stalls then starts a sweep.
+  void set_credit_kept(bool is_credit_kept) { is_credit_kept_ = is_credit_kept; }
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
   bool may_have_much_garbage() const;
   /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
@@ -37,6 +45,12 @@ class Reclaimer : public AsyncScope {
   SpacePressure measure_pressure() const;
   /// Whether the disks have less room than is reserved for a flush, as after another program has filled them.
   bool lacks_reserved_space() const;
+  /// Whether running jobs could not dirty their pages again while a periodic checkpoint saves them.
+  bool lacks_checkpoint_space() const;
+  bool is_flushing_cut() const;
+  bool is_any_writer_stalled() const;
+  /// Ends the wait of writers for a sweep that has not freed much of `used_bytes`.
+  void judge_sweep(const Result<>& result, uint64_t used_bytes);
   bool are_all_nodes_present() const;
   bool is_suspended() const { return suspension_token_.use_count() > 1; }
   bool is_sweep_due() const;
@@ -65,6 +79,14 @@ class Reclaimer : public AsyncScope {
   bool is_requested_ = false;
   /// The epoch of the last sweep that has listed its roots, or 0.
   Epoch sweep_epoch_ = 0;
+  bool is_credit_kept_ = false;
+  /// Since when sweeps have run for writers that have kept their credit.
+  std::optional<TimePoint> wait_start_time_;
+  /// Until then, or until the next cut, writers that lack space write pages back instead of waiting.
+  TimePoint next_wait_time_;
+  CutId futile_sweep_cut_ = kNoCut;
+  /// The newest cut at the last expiry for `lacks_checkpoint_space`.
+  CutId trimmed_cut_ = kNoCut;
   uint64_t used_bytes_after_sweep_ = 0;
   /// The last time at which writers had room, or reclamation could still make some. The maximum while it runs.
   TimePoint last_progress_time_ = TimePoint::max();

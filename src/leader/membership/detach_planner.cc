@@ -219,7 +219,11 @@ Duration predict_detach_time(const LeaderContext& context, const DetachPlan& pla
   }
   const wire::NodeReportT& report = context.monitor.get_report(node);
   const double link_rate = std::max(report.drain_rate, 1.0) / kPredictionMargin;
-  const double disk_rate = get_cluster_drain_rate(context, plan.holders) / kPredictionMargin;
+  const double stored_bytes = sum_dirty_bytes(context, nodes) +
+                              estimate_migrated_bytes(context, plan.holders) / get_amplification(plan.holders);
+  const double disk_rate = std::min(get_cluster_drain_rate(context, plan.holders),
+                                    predict_slowed_rate(context, plan.holders, stored_bytes)) /
+                           kPredictionMargin;
   double link_seconds = static_cast<double>(report.dirty_count * kPageSize) / link_rate;
   double disk_seconds = sum_dirty_bytes(context, nodes) / disk_rate;
   if (depends_on_node(*record.placement, node)) {

@@ -5,6 +5,7 @@
 #include "control/timing.h"
 #include "leader/cuts/export_leases.h"
 #include "leader/disks/disk_health.h"
+#include "leader/disks/returned_disks.h"
 #include "store/placement.h"
 
 namespace floe {
@@ -133,6 +134,10 @@ DropPlan plan_drop(const LeaderContext& context, std::vector<NodeId> nodes, Drop
       plan.readmitted_process_ids.emplace(node, context.monitor.get_report(node).process_id);
     }
   }
+  std::vector<NodeId> missing_nodes = plan.list_removed_nodes();
+  std::ranges::copy(plan.damaged_nodes, std::back_inserter(missing_nodes));
+  plan.are_stripes_verified = predict_redundancy(*context.get_record().placement, missing_nodes) < 0 &&
+                              predict_verified_redundancy(context, missing_nodes, conditions.will_nodes_be_lost) >= 0;
   permit_rollbacks(context, conditions, plan);
   return plan;
 }
@@ -151,7 +156,7 @@ Result<> check_droppable(const ClusterRecord& record, const DropPlan& plan) {
     return Ok{};
   }
   if (subtract_nodes(list_participants(record), plan.nodes).empty() ||
-      !can_lose_disks(*record.placement, removed_nodes, plan.damaged_nodes)) {
+      (!plan.are_stripes_verified && !can_lose_disks(*record.placement, removed_nodes, plan.damaged_nodes))) {
     return make_error(ErrorCode::kConflict, "stored pages may need the disks that are missing");
   }
   if (record.mode != wire::Mode::kRunning && !plan.precedes_thaw) {

@@ -24,6 +24,8 @@ struct DropPlan {
   std::map<NodeId, uint64_t> readmitted_process_ids;
   /// The nodes whose disks cannot be relied on, readmitted or not.
   std::vector<NodeId> damaged_nodes;
+  /// Every live stripe was found readable without those disks and the removed nodes, whatever the placement map says.
+  bool are_stripes_verified = false;
   /// A thaw waits for the drop, which may therefore begin while the space is frozen.
   bool precedes_thaw = false;
   /// The groups that `nodes` have changed may be rolled back if their jobs can recompute the loss, or in any case.

@@ -9,6 +9,7 @@
 #include "control/timing.h"
 #include "leader/cuts/unsynced_files.h"
 #include "leader/disks/disk_health.h"
+#include "leader/disks/returned_disks.h"
 #include "leader/restore/group_rollback.h"
 #include "leader/restore/restore_check.h"
 #include "store/placement.h"
@@ -122,7 +123,8 @@ Result<> FailurePolicy::check_rollback(const std::vector<NodeId>& lost_nodes) co
     return context_.monitor.get_report(node).disk_id != find_member(record, node)->disk_id;
   });
   if (count_needed_nodes(record, silent_nodes) > kMaxSilentCount ||
-      (!record.cuts.empty() && !can_lose_disks(*record.placement, lost_disks))) {
+      (!record.cuts.empty() && !can_lose_disks(*record.placement, lost_disks) &&
+       predict_verified_redundancy(context_, lost_disks) < 0)) {
     return make_error(ErrorCode::kConflict, "the last cut may need the disks that are missing");
   }
   return Ok{};

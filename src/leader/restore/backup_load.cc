@@ -1,5 +1,7 @@
 #include "leader/restore/backup_load.h"
 
+#include <ranges>
+
 #include "backup/backup_directory.h"
 #include "backup/job_conversion.h"
 #include "base/probe.h"
@@ -97,6 +99,22 @@ std::set<uint64_t> erase_replaced_jobs(wire::BackupCatalogT& catalog) {
     std::erase_if(part->jobs, [&](const auto& job) { return job_ids.contains(job->id); });
   }
   return job_ids;
+}
+
+/// A manifest would wait for space without end, and no sweep runs during the load.
+Result<> check_jobs_fit(const LeaderContext& context, uint64_t job_bytes) {
+  const DiskSpace space = measure_disk_space(context);
+  const auto disk_bytes = static_cast<uint64_t>(static_cast<double>(job_bytes) * get_amplification(context));
+  const uint64_t room_bytes =
+      space.free_bytes - std::min(space.free_bytes, space.get_reserved_bytes() + space.get_exhaustion_margin());
+  if (disk_bytes > room_bytes) {
+    return make_error(
+        ErrorCode::kNoSpace,
+        "the disks are too small for the jobs of the backup: their records and output need {} with parity, "
+        "and {} are free beside the regions",
+        format_size(disk_bytes), format_size(room_bytes));
+  }
+  return Ok{};
 }
 
 }  // namespace
@@ -201,6 +219,16 @@ Future<std::shared_ptr<const LoadedCut>> BackupLoad::load_cut() {
   cut_.sweep_suspension = co_await reclaimer_.suspend_sweeps();
   progress_time_ = context_.clock.now();
   co_await load_files();
+  uint64_t job_bytes = 0;
+  for (const auto& contents : std::views::values(contents_by_group_)) {
+    for (const NodeContents& node_contents : std::views::values(contents)) {
+      for (const wire::JobRecordT& job : node_contents.jobs) {
+        job_bytes += wire::serialize(job).size();
+      }
+    }
+  }
+  co_await context_.monitor.poll(kAnswerTimeout);
+  co_await check_jobs_fit(context_, job_bytes);
   for (const auto& part : catalog_.parts) {
     wire::StoredCutT stored = co_await write_part(*part);
     // Disks may have been lost since the first stripes were written.
