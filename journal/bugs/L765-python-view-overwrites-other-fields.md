@@ -8,7 +8,8 @@ State: fixed
 **Cause.** Such a view keeps the item size, with the other fields as gaps, and NumPy calls it contiguous. The package copied whole items.
 
 **Fix.** `exchange` and `read` pass an array with gaps or reordered fields through a packed copy, and assign the fields with NumPy.
-`write` and `discard` promise one atomic step for each page, so they refuse gaps, unless the type is the one with which the region was opened.
+`write` and `discard` promise one atomic step for each page, so they refuse gaps, unless the type is the one with which the region was opened,
+or that of one of its fields. An independent tester (a model) found the second case refused by the first fix.
 
 | Option | Why not |
 |---|---|

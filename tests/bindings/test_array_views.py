@@ -93,6 +93,11 @@ for seed in range(60):
         assert_fields_equal(cells, values)
     del cells
     client.delete_region(f"cells{seed}")
+
+particle = np.dtype([("kind", "u1"), ("x", "f8")], align=True)
+cells = client.open_array("nested", 4, [("count", "i8"), ("particles", particle, 5)])
+client.write(cells["particles"][3], np.array((1, 2.0), particle))
+assert cells["particles"]["x"].sum() == 10
 """
     installation.run(installation.python, "-c", source, socket=shared_cluster.get_socket(0))
 

@@ -38,6 +38,11 @@ def has_gaps(dtype: "np.dtype[Any]") -> bool:
     return dtype.names is not None and pack_dtype(dtype).itemsize != dtype.itemsize
 
 
+def contains_dtype(outer: "np.dtype[Any]", inner: "np.dtype[Any]") -> bool:
+    """Returns whether `inner` is the element type of `outer`, or of one of its fields at any depth."""
+    return outer.base == inner or any(contains_dtype(outer.base[name], inner) for name in outer.base.names or ())
+
+
 def check_dtype(dtype: DTypeLike) -> "np.dtype[Any]":
     element_type = np.dtype(dtype)
     if element_type.hasobject or element_type.itemsize == 0:

@@ -15,6 +15,7 @@ from floe._arrays import (
     Shape,
     check_dtype,
     check_shape,
+    contains_dtype,
     count_bytes,
     get_address,
     has_gaps,
@@ -57,7 +58,7 @@ def _check_writable(shared: Array) -> None:
         owner: object = shared
         while isinstance(owner, (np.ndarray, np.void)):
             owner = owner.base
-        if not isinstance(owner, RegionMemory) or owner.dtype != shared.dtype:
+        if not isinstance(owner, RegionMemory) or not contains_dtype(owner.dtype, shared.dtype):
             raise InvalidArgumentError(
                 f"the shared array is not contiguous: its dtype {shared.dtype} has gaps, and is not that of open_array"
             )
@@ -147,7 +148,7 @@ class Client:
             else library.floe_open_array_region(mapping.handle, encode_text(name), size, layout, ctypes.byref(region))
         )
         extents = resolve_shape(shape, element_type, region.size)
-        memory = RegionMemory(mapping, name, region, read_only, element_type.base)
+        memory = RegionMemory(mapping, name, region, read_only, element_type)
         return np.asarray(memory).view(element_type).reshape(extents, order=order)
 
     def delete_region(self, name: str) -> None:

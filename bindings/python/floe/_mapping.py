@@ -10,7 +10,9 @@ import gc
 import os
 import threading
 import weakref
-from typing import Optional
+from typing import Any, Optional
+
+import numpy as np
 
 from floe._errors import DisconnectedError, Error, InvalidArgumentError, RolledBackError
 from floe._library import RegionStruct, check_status, library, make_error
@@ -28,7 +30,9 @@ class Handle:
 class RegionMemory:
     """The base object of a region's arrays."""
 
-    def __init__(self, mapping: "Mapping", name: str, region: RegionStruct, is_read_only: bool, dtype: object) -> None:
+    def __init__(
+        self, mapping: "Mapping", name: str, region: RegionStruct, is_read_only: bool, dtype: "np.dtype[Any]"
+    ) -> None:
         self.name = name
         self.dtype = dtype
         self.address = region.address
