@@ -2,16 +2,30 @@
 
 ## Failing seeds
 
-At 81981bc8, 9 of the 10,000 seeds from 7000001 failed. Those below have no fix or scripted test. A seed replays only on the code that it names.
-The events were traced in a debugger, but the causes are inferred.
+At 3ba315a6, 2 of the 10,000 seeds from 11000001 failed. They, and the earlier ones below, have no fix or scripted test. A seed replays only on the code that it names.
+The causes are inferred.
 
 | Seed and code | What happens | What is known |
 |---|---|---|
-| 7002516 | A named file lacks a record. | [L663](bugs/L663-kill-during-lapsed-lease.md) |
-| 7007955 | An early cut; the oracle's fault | An outage joined an alarm with a reported runtime of 0 s, but the oracle uses the true runtime. |
-| 7000240 | A file has records twice; the simulator's fault | A dropped node woke and flushed. A simulated flush does not wait for the lease, as a real write does. |
-| 7004704 | An access after a group's rollback; the simulator's fault | The simulated mapping disconnects no client, and a restore of all groups ended the oracle's allowance. The store probably reached only the discarded generation. |
+| 11000168 | No freeze completes during view changes. | Two laptops that reach only the old leader stay unreachable for the new one. By the log, their relay is not replaced. |
+| 11005290 | A freeze cuts inside a step 24 ms before half of its time. | Not diagnosed. It may be [L432](bugs/L432-early-cut-on-upper-bound.md)'s fourth cause. |
+| 7000240 at 81981bc8 | A file has records twice; the simulator's fault | A dropped node woke and flushed. A simulated flush does not wait for the lease, as a real write does. |
+| 7004704 at 81981bc8 | An access after a group's rollback; the simulator's fault | The simulated mapping disconnects no client, and a restore of all groups ended the oracle's allowance. The oracle now allows that until the node's rollback ends. A second reader (a model) found that it can hide no stale read, and 30 real group restores showed no late access. |
 | 755 with `--ranks 3`, before "Wait half of a freeze's time" | An alarm of 1 s, just after a restore, ended its wait 25 ms too early. | It was not repeated after the second fix of [L432](bugs/L432-early-cut-on-upper-bound.md). |
+
+## Found by reading, and not tried
+
+| Area | Lead |
+|---|---|
+| Alarms | The time that an alarm reserves for a drop is an estimate, which no large cluster has checked. An open view change or group restore still precedes the freeze, with no timeout. |
+| Prediction | Several of 96 simulated alarms exceeded their prediction, by at most 1.35 s, so no oracle demands that bound yet. Stalled links, the commit queue and an open view change do not enter the verdict. |
+| Alarms | After an alarm at 1 MB/s that dropped a node, `floe up` had not returned 150 s later, when the script's timeout ended it. The reload alone needs minutes at that rate. |
+| Rejoins | After two machines had rejoined and a host died, the automatic rollback read every fragment, which took 93 s at 2 MB/s. The status still said "0 more disks" two steps after the rejoin. |
+| Groups | The `generation` metric ignores group restores. A backup drops its cut's `unsynced_files`. A detach's admission counts only live regions. `restore_choices` may be stale after disks are remounted. |
+| Limits | About 5,000 open snapshots should fill the cluster record. Over 2 GiB of job records on one node may abort it. |
+| Files | A node that is paused between its lease check and a call of a rollback still makes that call. An ended job's rollback has no lease, and may not be synced. |
+| Python | Arrays from before a restore may alias new regions. |
+| MPI | A large final copy of restart files may delay a freeze. A repeated USR1 may re-enter a Python handler. |
 
 ## Not diagnosed
 

@@ -160,18 +160,94 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L377](L377-layers-in-memory.md) | Disks on an overlay in RAM counted as durable | fixed |
 | [L378](L378-buffered-records-unreported.md) | A completed freeze lacked buffered records and named no file | fixed |
 | [L379](L379-writer-without-its-disk.md) | The only node with memory could not lead without its disk | fixed |
+| [L400](L400-checkpoint-changes-files.md) | A checkpoint without a fault erased or split a task's file | fixed |
+| [L410](L410-restore-undoes-other-writer.md) | A restore undid another program's write in place | fixed |
+| [L420](L420-short-alarm-waits-for-dropped-node.md) | A short alarm waited for a node that had been dropped | fixed |
 | [L430](L430-ensemble-shrinks-after-reboots.md) | The ensemble shrank while rebooted controllers waited for their readmission | fixed |
 | [L431](L431-node-reaches-one-peer.md) | A node that reached only the leader stalled a view change and an alarm's freeze | fixed |
 | [L432](L432-early-cut-on-upper-bound.md) | A short alarm interrupted a job with most of its time left | fixed |
+| [L480](L480-unlogged-truncation-and-rename.md) | A restore missed a truncation through /dev/fd, and renames to unlogged paths | fixed |
 | [L520](L520-running-batch-counted-twice.md) | A freeze failed on disks that had room for it | fixed |
-| [L420](L420-short-alarm-waits-for-dropped-node.md) | A short alarm waited for a node that had been dropped | fixed |
-| [H460](H460-invalid-save-ends-checkpoints.md) | An invalid save of an MPI job ended the periodic checkpoints | fixed |
+| [L542](L542-start-erases-records.md) | A new process erased earlier records, and nothing kept or named them | fixed |
+| [L543](L543-renamed-directory-aborts-node.md) | A node aborted when a task renamed the directory of an append-only file | fixed |
+| [L550](L550-early-flush-slows-step.md) | A freeze slowed the step that it waited for, and then interrupted the job | fixed |
+| [L552](L552-home-of-laptop-job.md) | The death of an idle mains node failed the freeze, if it was the home of a job on laptops | partly fixed |
+| [L554](L554-two-nodes-with-one-link.md) | Two nodes that each reached only one other node stalled a drop and an alarm's freeze | fixed |
+| [L571](L571-unflushed-rank-files.md) | An MPI job's HDF5 file lacked records after a restart, with no warning | partly fixed |
+| [L582](L582-backup-removes-later-output.md) | The restore of a backup removed the source's later output | fixed |
+| [L662](L662-freeze-with-one-seal.md) | A freeze on two nodes completed with one seal | fixed |
+| [L663](L663-kill-during-lapsed-lease.md) | A process was killed while its last write waited for a lease | fixed |
+| [L700](L700-stale-acknowledgement-breaks-link.md) | One delayed handshake packet broke a link for good | fixed |
+| [L701](L701-lagging-node-drops-page-request.md) | A node whose record was behind dropped a rejoined node's page request | fixed |
+| [L702](L702-fast-disks-fill-first.md) | Fast disks filled first, and a freeze missed its deadline under PROTECTED | fixed |
+| [L703](L703-freeze-waits-behind-client-commits.md) | A freeze's commits waited behind every queued change of a client | fixed |
+| [L704](L704-thaw-blocks-alarm.md) | A waiting thaw blocked an alarm | fixed |
+| [L705](L705-rejoined-disks-count-as-lost.md) | Disks that had rejoined intact still counted as lost | fixed |
+| [L706](L706-reconnect-storm.md) | Reconnections filled a slow uplink for good | fixed |
+| [L707](L707-flush-collapses-behind-deep-queue.md) | Behind a deep queue the flush sent its stripes again and again | fixed |
+| [L708](L708-slow-relay-fails-freeze.md) | One idle node with a slow port failed another node's freeze | fixed |
+| [L709](L709-slow-flush-is-no-sample.md) | Slow checkpoints corrected neither the prediction nor the dirty limit | fixed |
+| [L710](L710-delete-during-job-hand-over.md) | `floe delete` deleted a running job's region while the job changed its home | fixed |
+| [L720](L720-earlier-release-erases-groups.md) | One start of an earlier release erased every named group | fixed |
+| [L723](L723-backup-omits-expired-group.md) | A backup completed without a group whose part of the cut had expired | fixed |
+| [L724](L724-laptop-defeats-partial-freeze.md) | A silent laptop that other groups needed made them lose their writes | fixed |
+| [L725](L725-starting-leader-ignores-alarm.md) | An alarm saved no group if the dead writer had been the leader | fixed |
+| [L726](L726-alarm-discards-group-too-early.md) | An alarm discarded a group's writes with much of its time left | fixed |
+| [L727](L727-joined-alarm-saves-no-group.md) | An alarm that joined a waiting freeze saved no group | fixed |
+| [L728](L728-detach-marks-unrelated-nodes.md) | After a detach, nodes that never held a group's page counted as its writers | partly fixed |
+| [L729](L729-unreadable-group-blocks-all.md) | One group's unreadable cut made every group unrestorable | fixed |
+| [L730](L730-pin-of-last-cut-in-other-group.md) | `floe_pin_cut(FLOE_LAST_CUT)` pinned another group's cut | fixed |
+| [L731](L731-paused-job-gets-no-checkpoint.md) | With a named group, a paused job got no checkpoint | fixed |
+| [L732](L732-restore-erases-group-that-cut-lacks.md) | `floe restore --cut` erased a group that the cut lacked | fixed |
+| [L733](L733-earlier-node-restores-all-groups.md) | `floe restore --group` rolled everything back on nodes of an earlier release | fixed |
+| [L734](L734-upgrade-erases-log.md) | The upgrade erased a frozen job's log | fixed |
+| [L744](L744-trial-start-unlinks-shared-file.md) | A trial start unlinked a file that other tasks had open | fixed |
+| [L745](L745-flush-of-cut-is-not-recorded.md) | A cut did not record the writes of its own flush | fixed |
+| [L746](L746-new-process-overwrites-file.md) | A new process overwrote a file from offset 0 | fixed |
+| [L747](L747-stream-counts-as-flushed.md) | Any C stream counted as flushed | fixed |
+| [L748](L748-checkpoint-corrupts-files.md) | A checkpoint corrupted a binary file, or erased a preallocated one | fixed |
+| [L749](L749-restore-deletes-foreign-data.md) | A restore deleted another program's only copy of its data | fixed |
+| [L750](L750-failed-rollback-loses-renamed-file.md) | A failed rollback hid a renamed input, and the expiry deleted it | fixed |
+| [L751](L751-stale-size-on-nfs.md) | A cached size let a move or a restore erase a file on NFS | fixed |
+| [L752](L752-stale-nfs-caches-after-rollback.md) | On NFS, other hosts saw the files as they were before a rollback | fixed |
+| [L753](L753-cached-absence-on-nfs.md) | On NFS, a cached absence hid undo logs or files from a rollback | fixed |
+| [L754](L754-later-cut-lacks-files-of-cancelled-job.md) | A later cut lacked the files of a cancelled job | fixed |
+| [L765](L765-python-view-overwrites-other-fields.md) | A Python call on a view of some fields overwrote the other fields | fixed |
+| [L766](L766-signal-save-drops-shared-files.md) | The second signal save omitted floe-shared/ | fixed |
+| [L767](L767-restore-truncates-files-of-finished-mpi-job.md) | A restore truncated or deleted the files of a finished MPI job | fixed |
+| [L768](L768-requeue-runs-finished-job-again.md) | A requeue ran a finished job again | fixed |
+| [L769](L769-save-signal-is-lost.md) | The one save signal was lost, and no later cut saved the job | fixed |
+| [L770](L770-save-signal-harms-children-and-writes.md) | The save signal killed a rank's child or failed a write | fixed |
+| [L771](L771-mpich-abort-does-not-end-rank.md) | Under MPICH, MPI_Abort did not end the rank | fixed |
+| [L772](L772-save-zeroes-open-restart-file.md) | A save zeroed a restart file that the rank still had open | fixed |
+| [L773](L773-save-omits-buffered-records.md) | An MPI save omitted non-advancing Fortran output and the rows of PyTables | fixed |
+| [L774](L774-save-truncates-shared-append-file.md) | A failed save or a restore erased other programs' records from an `--append-file` | fixed |
+| [L775](L775-pause-kills-output-filter.md) | A pause killed a rank's output filter with its lines | fixed |
+| [L776](L776-hdf5-file-cannot-be-reopened.md) | An open HDF5 file of the latest format could not be opened after a restart | fixed |
+| [L777](L777-final-restart-files-are-discarded.md) | The GROMACS recipe discarded the final checkpoint | fixed |
+| [L901](L901-ended-job-on-unmounted-file-system.md) | The files of an interrupted restore stay mixed if they are mounted after the power-on | open |
+| [L912](L912-upgrade-truncates-unrecorded-stream.md) | After an upgrade, a stream that only the old release's freeze has written is truncated and not named | open |
+| [L922](L922-return-during-checkpoint-marks-home.md) | A laptop's return of saved pages made an idle home a writer | fixed |
+| [L940](L940-pause-hides-failed-signal-save.md) | A pause succeeded after a failed signal save | fixed |
+| [L944](L944-filter-buffer-is-lost-in-crash.md) | A power cut loses the lines that a rank's filter holds in a buffer of its own | open |
+| [L950](L950-second-restore-races-with-file-rollback.md) | A second restore raced with the first one's file rollback | fixed |
+| [L951](L951-dropped-node-continues-file-rollback.md) | A node that woke after its loss continued a rollback, over the job's newer output | fixed |
+| [L952](L952-slow-callback-blocks-flush.md) | A slow cut callback blocked the flush of a job's files | fixed |
+| [L958](L958-killed-restore-mixes-files-of-finished-job.md) | A power cut during a restore left a finished job's files as a mix of two cuts | fixed |
+| [L959](L959-job-records-missing-from-budget.md) | The jobs' records were missing from the freeze's budget | fixed |
+| [L961](L961-snapshots-take-freeze-reserve.md) | Open snapshots took the disk space of the freeze | fixed |
+| [L962](L962-pinned-cuts-take-freeze-reserve.md) | Pinned cuts with job output filled the disks | fixed |
+| [L963](L963-new-job-evicts-restart-cut.md) | An unrelated `floe run` replaced a long job that had just failed, and its restart cut expired | fixed |
+| [L965](L965-job-output-exceeds-memory.md) | A cut needed five times the jobs' output in memory | fixed |
+| [L970](L970-refused-hand-over.md) | A refused hand-over of a job made every later cut fail | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
 | [X4](X4-forged-logind-signal.md) | A laptop's node obeyed `PrepareForSleep` from any local account | fixed |
 | [X257](X257-revocation-on-full-file-system.md) | A node that could not store a revocation ignored it | fixed |
 | [X350](X350-idle-link-connections.md) | Idle connections to the link port delayed a node's peers | fixed |
+| [X743](X743-foreign-undo-logs.md) | Another account could write or delete any file of the cluster's account | fixed |
+| [X760](X760-revoked-machine-keeps-etcd-connection.md) | A revoked machine kept an open connection to etcd | fixed |
 | [W1](W1-overlapping-transfer.md) | An overlapping floe_write of over 8 MiB stored wrong bytes | fixed |
 | [W2](W2-snapshot-after-fork.md) | Forked workers that read the parent's snapshot got another range's bytes | fixed |
 | [W3](W3-python-layouts.md) | Python ignored or misrecorded an array's type and order | fixed |
@@ -231,19 +307,6 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W365](W365-ocean-spellings.md) | floe-ocean read `deg_west` as east, and ignored a capitalized attribute | fixed |
 | [W371](W371-alarm-fails-as-rebooted-nodes-return.md) | An alarm's freeze reports a failure as rebooted nodes return | fixed |
 | [W380](W380-reopened-file-repeats-records.md) | A file that each step reopened repeated records after a restore | fixed |
-| [L400](L400-checkpoint-changes-files.md) | A checkpoint without a fault erased or split a task's file | fixed |
-| [L410](L410-restore-undoes-other-writer.md) | A restore undid another program's write in place | fixed |
-| [L480](L480-unlogged-truncation-and-rename.md) | A restore missed a truncation through /dev/fd, and renames to unlogged paths | fixed |
-| [L550](L550-early-flush-slows-step.md) | A freeze slowed the step that it waited for, and then interrupted the job | fixed |
-| [L552](L552-home-of-laptop-job.md) | The death of an idle mains node failed the freeze, if it was the home of a job on laptops | partly fixed |
-| [L554](L554-two-nodes-with-one-link.md) | Two nodes that each reached only one other node stalled a drop and an alarm's freeze | fixed |
-| [L571](L571-unflushed-rank-files.md) | An MPI job's HDF5 file lacked records after a restart, with no warning | partly fixed |
-| [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
-| [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
-| [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
-| [L542](L542-start-erases-records.md) | A new process erased earlier records, and nothing kept or named them | partly fixed |
-| [L543](L543-renamed-directory-aborts-node.md) | A node aborted when a task renamed the directory of an append-only file | fixed |
-| [L582](L582-backup-removes-later-output.md) | The restore of a backup removed the source's later output | fixed |
 | [W381](W381-children-of-stopped-task.md) | A paused task's children kept writing | fixed |
 | [W382](W382-snapshot-part.md) | A part of a snapshot had other elements | fixed |
 | [W383](W383-run-task-ok-before-done.md) | `floe_run_task` returned `FLOE_OK` for a task that was not done | fixed |
@@ -253,14 +316,47 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W387](W387-mtu-black-hole.md) | A port that began to drop large frames left the status `PROTECTED` | fixed |
 | [W388](W388-stress-on-the-air.md) | floe-ocean reversed the gyres for a stress on the air | fixed |
 | [W398](W398-overdue-checkpoint-not-reported.md) | The status omitted an overdue checkpoint | fixed |
-| [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
+| [W411](W411-restore-leaves-directories.md) | A restore left a job's new directories and links | fixed |
+| [W540](W540-record-before-a-yield.md) | A record that preceded a yield repeated, and its file was not named | fixed |
+| [W541](W541-rotation-keeps-all-files.md) | The rotation of a large restart file kept every later file from being restored | fixed |
 | [W551](W551-mpi-move-after-failed-save.md) | An MPI job on one node moved without a save, and repeated its records | fixed |
+| [W570](W570-requeued-output.md) | A requeued command repeated or omitted lines of its job's output | fixed |
 | [W572](W572-signal-save-of-different-steps.md) | Ranks resumed from different steps after a save on a signal | fixed |
 | [W580](W580-backup-restored-during-rollback.md) | The restore of a backup reported success for an empty cluster | fixed |
-| [W581](W581-backup-restored-twice.md) | A second restore of one backup repeated records, and named no file | fixed |
+| [W581](W581-backup-restored-twice.md) | A second restore of one backup repeated records, and named no file | partly fixed |
 | [W583](W583-backup-lacks-a-file.md) | A backup completed although one of its files had been deleted | fixed |
-| [W590](W590-disconnected-task-changes-mapped-file.md) | A disconnected task changed a mapped file after a rollback | fixed |
+| [W590](W590-disconnected-task-changes-mapped-file.md) | A disconnected task changed a mapped file after a rollback | partly fixed |
 | [W655](W655-skipped-signal-mask-filter.md) | On a loaded machine, a thread could block the fence signal and read stale pages | fixed |
+| [W711](W711-protected-after-a-power-on.md) | After a power-on the status said PROTECTED, and a second outage interrupted the job | fixed |
+| [W712](W712-export-or-verify-delays-step.md) | An export or a verification at the alarm made the freeze interrupt a job | fixed |
+| [W713](W713-exit-is-not-predicted.md) | The time to close files was not predicted | fixed |
+| [W718](W718-dead-node-clears-metric.md) | A dead node's `floe_node_unreachable` returned to 0 at its drop | fixed |
+| [W721](W721-manifest-overlaps-group-restore.md) | Writes that a group's restore had discarded returned after a drop | fixed |
+| [W722](W722-export-overlaps-group-restore.md) | An export that overlapped a group's restore wrote zeros | fixed |
+| [W735](W735-backup-restores-replaced-job.md) | The restore of a backup brought back a replaced job | fixed |
+| [W736](W736-one-cut-resets-unsaved-time.md) | One group's cut reset the unsaved time of all | fixed |
+| [W737](W737-last-good-cut-is-abandoned.md) | `last_good_cut` named a cut that a group's restore had abandoned | fixed |
+| [W755](W755-missing-undo-logs.md) | Undo logs that were absent, unmounted, moved, damaged or unwritable counted as "nothing changed" | fixed |
+| [W756](W756-power-loss-keeps-new-files.md) | A power loss kept files that were created after the cut | fixed |
+| [W757](W757-restore-recreates-file-of-other-job.md) | A restore of two jobs created files that the cut never had | fixed |
+| [W758](W758-writes-on-file-server.md) | The writes of a node on the file server were never undone | fixed |
+| [W759](W759-unobserved-changes.md) | The observer missed reflinks, two kinds of child and two kinds of mapping | fixed |
+| [W764](W764-fortran-exchange-of-components.md) | Fortran's `floe_exchange` of a structure's component copied nothing | fixed |
+| [W778](W778-mitgcm-recipe-resumes-from-old-fields.md) | The MITgcm recipe resumed from old fields | fixed |
+| [W779](W779-restart-directory-is-not-faithful.md) | The restart directory was not restored exactly | fixed |
+| [W780](W780-open-mpi-ranks-get-another-path.md) | Open MPI's ranks got another PATH | fixed |
+| [W781](W781-freeze-before-first-call-repeats-output.md) | A freeze before the first call after a restart repeated output | fixed |
+| [W900](W900-lost-index-before-first-change.md) | The loss of all undo logs goes unnoticed if the cut precedes the job's first change | open |
+| [W910](W910-exit-text-in-compressed-pipeline.md) | Text that the exit prints repeats in `model \| gzip > log.gz` | open |
+| [W913](W913-continued-stream-misbehaves.md) | A continued file ignored a seek, reported position 0, and kept a lock | fixed |
+| [W920](W920-jobs-resume-on-drained-ups.md) | Jobs resumed after a power-on although the UPS counted as empty | fixed |
+| [W953](W953-yield-hides-long-steps.md) | After one yield, the status ignored the measured step time | fixed |
+| [W954](W954-yield-beside-a-collective.md) | A polling step that also called a collective could not be stopped | fixed |
+| [W955](W955-fortran-order-disables-sign-check.md) | In Python, `order="F"` disables the check of an integer's sign | open |
+| [W956](W956-coarse-charge-gauge.md) | A charge that fell in large, slow steps started no freeze | fixed |
+| [W957](W957-ocean-longitude-gap.md) | floe-ocean interpolated across the gap of a regional file | fixed |
+| [W960](W960-export-of-replaced-region.md) | An export of a region that was deleted and created again wrote zeros | fixed |
+| [W964](W964-periodic-long-step.md) | The status forgot a long step that recurs | fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -379,13 +475,42 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H396](../../CHANGELOG.md#unreleased) | A cancelled job counted as failed, and no command removed a job | fixed |
 | [H397](H397-prediction-above-32-barriers.md) | Prediction stops above 32 barriers a step | fixed |
 | [H450](H450-connect-to-dead-process.md) | `floe_connect` waited for ever for a killed node that a debugger held | fixed |
+| [H460](H460-invalid-save-ends-checkpoints.md) | An invalid save of an MPI job ended the periodic checkpoints | fixed |
 | [H553](H553-thaw-restores-for-idle-host.md) | A thaw restored the freeze, because a new host had died before its first step | fixed |
 | [H610](H610-returned-pages-change-group.md) | A node's loss rolled back a group that nobody had changed | partly fixed |
 | [H611](H611-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had slowed down | fixed |
-| [L662](L662-freeze-with-one-seal.md) | A freeze on two nodes completed with one seal | open |
-| [L663](L663-kill-during-lapsed-lease.md) | A process is killed while its last write waits for a lease | open |
 | [H660](H660-two-nodes-with-one-link.md) | Two nodes that each had one link did not reach each other | partly fixed |
 | [H661](H661-stall-lowers-dirty-limits.md) | One stalled batch kept every dirty limit low | fixed |
+| [H714](H714-checkpoint-stalls-job-on-three-copies.md) | On disks of three copies, the second checkpoint slowed a job 25-fold for good | fixed |
+| [H715](H715-outage-after-thaw-never-thaws.md) | An outage just after an automatic thaw left the cluster frozen | fixed |
+| [H716](H716-restore-deposes-leader.md) | A restore without a rack deposed the leader, and the status advised `floe restore` | fixed |
+| [H717](H717-listing-pinned-cuts-is-quadratic.md) | Listing the cuts was quadratic in the pins, and blocked the leader | fixed |
+| [H719](H719-scattered-pages-exceed-memory.md) | Scattered pages take more memory than documented | open |
+| [H738](H738-mpirun-refused-after-rollback.md) | `floe mpirun` was refused for good after a rollback of the default group | fixed |
+| [H739](H739-earlier-libfloe-is-not-refused.md) | A job with an earlier libfloe hung, and blocked checkpoints | fixed |
+| [H740](H740-deleted-regions-not-counted.md) | Deleted regions were not counted against the disks | fixed |
+| [H741](H741-long-step-blocks-power-checkpoint.md) | One group's long step blocked every group's checkpoint for a silent UPS | fixed |
+| [H742](H742-adjacent-region-blocks-restore.md) | A pinned cut could not be restored once another group had created a region | fixed |
+| [H761](H761-undo-log-fills-file-system.md) | The undo log took all free space, yet had no room for a large restart file | fixed |
+| [H762](H762-task-with-fuse-server-hangs.md) | A task that mounted FUSE hung | fixed |
+| [H763](H763-file-calls-fail-with-eintr.md) | `mkdir` and other calls failed with EINTR in libfloe's process | fixed |
+| [H782](H782-newer-mpi-cannot-launch.md) | Open MPI 5 and MPICH from 4.2 could not launch on several machines | fixed |
+| [H783](H783-save-deadlocks-on-parallel-netcdf-files.md) | A save deadlocked on two parallel NetCDF files | fixed |
+| [H784](H784-suspended-rank-keeps-file-lock.md) | A suspended rank's file lock failed the recovered job | fixed |
+| [H785](H785-rollback-returns-job-to-ended-allocation.md) | A rollback returned a job to its ended allocation | fixed |
+| [H786](H786-signal-save-times-out-early.md) | A signal save was abandoned after 10 s | fixed |
+| [H787](H787-calls-change-read-only-region.md) | `read` into a read-only region raised SIGSEGV, and its client could delete the region | fixed |
+| [H911](H911-checkpoint-pauses-for-unknown-library.md) | A job returns paused from a checkpoint because it links an unknown library | open |
+| [H921](H921-failed-host-activated.md) | A node that had already failed became an active host, and caused a rollback | fixed |
+| [H941](H941-old-allocation-pauses-job.md) | The command of an ended allocation paused the job in its next one | fixed |
+| [H942](H942-save-deadlocks-under-mpich-4-2.md) | A save deadlocked under MPICH 4.2 on several machines | fixed |
+| [H943](H943-suspended-task-keeps-own-lock.md) | A suspended task keeps the locks that it has taken | open |
+| [H945](H945-background-job-returns-to-earlier-allocation.md) | The restore of an earlier cut returns a background job to an earlier allocation | open |
+| [H966](H966-frozen-snapshots-grow-etcd.md) | In a frozen cluster, each snapshot grew etcd's memory | fixed |
+| [H967](H967-backup-with-job-output-fills-disks.md) | The restore of a backup whose job output did not fit hung, and left the disks full | fixed |
+| [H968](H968-rejoin-reverts-reloaded-rates.md) | A laptop forgot the rates that SIGHUP had applied when it rejoined | fixed |
+| [H969](H969-lock-wakeup-interrupts-next-call.md) | After a wait for a lock in a region, the next blocking call can fail with EINTR | open |
+| [H976](H976-alarm-late-in-checkpoint-on-three-copies.md) | On disks of exactly three copies, an alarm late in a checkpoint interrupts the job | open |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
@@ -401,6 +526,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [K22](K22-repeated-output.md) | A repeated step repeats its output | fixed |
 | [K23](K23-slow-steps-after-restore.md) | A restored job seemed to hang | not seen |
 | [K24](K24-starved-node-overruns-timeouts.md) | `floe_read` and `floe_write` overrun their timeout on a starved node | fixed |
+| [K25](K25-silent-node-stops-sweeps.md) | A silent node or an unreadable cut stops the sweeps of every group | open |
 | [K26](K26-writers-on-tiny-disks.md) | Writers might never resume on tiny disks | not seen |
 | [K27](K27-full-holder-set-refuses-detach.md) | One full holder set refused a detach | not seen |
 | [K28](K28-detach-waits-for-silent-home.md) | Every detach waited for any silent home | fixed |

@@ -23,6 +23,9 @@ refuses an array whose span exceeds its element size, and names the form that wo
 The span is read from the descriptor, since for one element no stride shows it, and `-fcheck=bounds` forbids the address of a second.
 `floe_allreduce` refuses a whole assumed-size array.
 
+**Cost.** An independent tester (a model) found that gfortran 12 gives an associate name for a part of a pointer no `target` attribute, so that no longer compiles.
+A `class(*)` dummy would accept it, but also expressions and whole assumed-size arrays, silently.
+
 **Not covered.** gfortran accepts a vector subscript for a pointer dummy, against the standard, and passes a temporary. The manual excludes such sections.
 
 **Test.** `test_fortran_exchanges_random_sections_or_refuses` compares 57 sections with the language's own assignment.
