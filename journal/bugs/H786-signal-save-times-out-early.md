@@ -8,7 +8,6 @@ Found by an independent tester (a model). Rank 0 wrote a header, and all ranks w
 
 **Fix.** The 10 s apply only once a rank has exited.
 
-**Cost.** A program whose ranks do not agree, and whose rank 0 then waits in `MPI_Finalize`, is stuck for the 10 minutes. From outside it looks like a
-slow save. ring.c's `drift-signal` mode now exits without that call, and its test asserts what it did.
+**Cost.** A program whose ranks do not agree, and whose rank 0 then waits in `MPI_Finalize`, was stuck for the 10 minutes. H985 ended that.
 
 **Test.** `test_save_may_write_nothing_for_more_than_ten_seconds`.

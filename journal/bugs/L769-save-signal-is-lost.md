@@ -9,7 +9,7 @@ that an `exec` removed. An alarm then returned the job to step 0.
 
 **Fix.** The agent reads the receivers again in each round of a stop, and begins a save only if every rank has one. Until a restart file changes it
 sends the signal again: for each new stop, to each new receiver, and every 2 s for USR1 and USR2. A bash with a trap for `EXIT` catches every fatal
-signal, so it counts only after 30 s.
+signal, so it counts only after 5 s (L949).
 
 The new tests showed a third case: libfloe installs a handler of SIGTERM and SIGHUP when it is loaded, which passed for the model's and killed the
 rank. A rank that saves on one of them no longer gets that handler.

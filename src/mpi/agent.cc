@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <cmath>
 #include <csignal>
 #include <cstring>
@@ -13,7 +14,6 @@
 #include "client/client.h"
 #include "ipc/process_tree.h"
 #include "ipc/rank_directory.h"
-#include "mpi/output_filters.h"
 #include "wire/task_protocol.h"
 
 namespace floe::mpi {
@@ -41,10 +41,10 @@ constexpr Duration kSignalStallTimeout = 10min;
 /// A handler that the program replaces later, such as that of MPICH, may have consumed the signal.
 constexpr Duration kSignalRepeatInterval = 2s;
 /// How long a stop waits for a better receiver than a shell that the signal may kill.
-constexpr Duration kShellSignalDelay = 30s;
+constexpr Duration kShellSignalDelay = 5s;
 /// How long a save waits for the filters of a rank that waits, and of one that has ended.
 constexpr Duration kFilterIdleTimeout = 2s;
-constexpr Duration kFilterExitTimeout = 10s;
+constexpr Duration kFilterExitTimeout = 3s;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
@@ -160,10 +160,25 @@ Result<> Agent::keep_final_files(const AgentGroup& group) const {
     const auto earlier = std::ranges::lower_bound(earlier_files, file.path, {}, &RestartFile::path);
     return !S_ISDIR(file.mode) && (earlier == earlier_files.end() || *earlier != file);
   });
-  return has_new_file ? copy_restart_files(directory, *files,
-                                           fmt::format("floe-restart-{}-{}/{}", std::getenv(kJobNameVariable),
-                                                       std::getenv(kJobIdVariable), group.get_rank()))
-                      : Ok{};
+  if (!has_new_file) {
+    return Ok{};
+  }
+  const std::string name =
+      fmt::format("floe-restart-{}-{}", std::getenv(kJobNameVariable), std::getenv(kJobIdVariable));
+  Result<> result = copy_restart_files(directory, *files, fmt::format("{}/{}", name, group.get_rank()));
+  std::string fallback = fmt::format("/var/tmp/{}-{}-XXXXXX", name, group.get_rank());
+  if (result || ::mkdtemp(fallback.data()) == nullptr) {
+    return result;
+  }
+  if (!copy_restart_files(directory, *files, fallback)) {
+    ipc::remove_tree(fallback);
+    return result;
+  }
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), host_name.size() - 1);
+  fmt::print(stderr, "[floe: {}; the final restart files of rank {} are in {} on {}]\n", result.error().message,
+             group.get_rank(), fallback, host_name.data());
+  return Ok{};
 }
 
 void Agent::release_rank(const Result<>& result) {
@@ -261,6 +276,7 @@ Agent::Round Agent::describe_state(const floe_task& task) {
   const auto call_count = static_cast<double>(get_call_count());
   const uint64_t step_index =
       options_.save_signal != 0 ? store_.get_header().step_index : rank_.get_control().step_index.load();
+  const bool is_unchecked_save = options_.save_signal != 0 && request_time_ && options_.save_check.empty();
   return {
       .is_stop_requested = to_flag(floe_should_yield(&task) != 0),
       .has_failed = to_flag(!failure_.empty()),
@@ -275,6 +291,8 @@ Agent::Round Agent::describe_state(const floe_task& task) {
       .must_abandon_save = to_flag((exit_deadline_ && get_time() > *exit_deadline_) ||
                                    (options_.save_signal != 0 && request_time_ && !find_launcher_failure().empty())),
       .negated_min_idle_seconds = file_change_time_ ? -to_seconds(get_time() - *file_change_time_) : -HUGE_VAL,
+      .has_entered_finalize = to_flag(is_unchecked_save && rank_.has_entered_finalize()),
+      .has_unchanged_files = to_flag(is_unchecked_save && !has_written_files()),
       .max_call_count = call_count,
       .negated_min_call_count = -call_count,
       .negated_min_step_index = -static_cast<double>(step_index)};
@@ -324,6 +342,8 @@ bool Agent::request_save(const AgentGroup& group) {
   if (options_.save_signal != 0) {
     std::array lacks_receiver{to_flag(list_signal_receivers().empty())};
     polled_files_ = files_at_signal_ = list_rank_files();
+    closed_pipes_ = list_closed_pipes();
+    rank_.clear_finalize_marker();
     group.reduce_to_maximum(lacks_receiver);  // The ranks also get it as nearly at once as possible.
     if (lacks_receiver[0] == 0) {
       request_time_ = get_time();
@@ -345,8 +365,10 @@ bool Agent::request_save(const AgentGroup& group) {
 }
 
 bool Agent::is_signal_save_stalled(const Round& round) {
+  // MPI_Finalize waits for all ranks, and one that has written nothing has probably not acted on the signal.
+  const bool has_disagreement = round.has_entered_finalize != 0 && round.has_unchanged_files != 0;
   return std::isfinite(round.negated_min_idle_seconds) &&
-         -round.negated_min_idle_seconds > to_seconds(kSignalStallTimeout);
+         -round.negated_min_idle_seconds > to_seconds(has_disagreement ? kRankExitTimeout : kSignalStallTimeout);
 }
 
 SaveStore::Attempt Agent::describe_attempt() {
@@ -370,7 +392,10 @@ SaveStore::Attempt Agent::describe_attempt() {
 }
 
 void Agent::report_written_files(bool continues_ranks) {
-  FilterState filters = wait_for_idle_filters(verdict_ ? kFilterExitTimeout : kFilterIdleTimeout);
+  if (has_completed_save()) {
+    closed_pipes_ = list_closed_pipes();
+  }
+  FilterState filters = wait_for_idle_filters(closed_pipes_, verdict_ ? kFilterExitTimeout : kFilterIdleTimeout);
   std::vector<std::string> paths = ipc::load_flushed_paths(rank_.get_control());
   std::ranges::move(filters.flushed_paths, std::back_inserter(paths));
   std::ranges::move(launch_->list_temporary_files(), std::back_inserter(paths));
@@ -426,8 +451,13 @@ Result<> Agent::store_save(const AgentGroup& group) {
 
 floe_step_result Agent::end_step(const floe_task& task, SaveOutcome outcome, const Result<>& result) {
   if (options_.replaces_processes) {
-    kill_all_but_filters();
-    wait_for_filter_exits(kFilterExitTimeout);
+    kill_all_but_filters(closed_pipes_);
+    if (!wait_for_filter_exits(closed_pipes_, kFilterExitTimeout)) {
+      fmt::print(stderr,
+                 "[floe: a process of rank {} that reads a pipe did not exit in {} s and was killed, so its output may "
+                 "be incomplete]\n",
+                 task.task_index, to_seconds(kFilterExitTimeout));
+    }
     kill_descendants();  // The home may roll their files back once the step has ended.
   }
   if (save_result_) {

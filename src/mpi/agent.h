@@ -4,6 +4,7 @@
 
 #include "jobs/steps/boundary_estimator.h"
 #include "mpi/launch.h"
+#include "mpi/output_filters.h"
 #include "mpi/rank_process.h"
 #include "mpi/save_signal.h"
 #include "mpi/save_store.h"
@@ -35,6 +36,7 @@ class Agent {
 
   floe_step_result run_step(const floe_task& task);
   void handle_stop() { store_.discard_previous_save(); }
+  const PipeNames& get_closed_pipes() const { return closed_pipes_; }
 
  private:
   /// The maximum of each field over the agents, after a round. A minimum is negated.
@@ -56,6 +58,9 @@ class Agent {
     double must_abandon_save;
     /// With a `save_signal` that has been sent: the time since the rank's directory last changed, if it has.
     double negated_min_idle_seconds;
+    /// With a `save_signal` that has been sent, and no `save_check`.
+    double has_entered_finalize;
+    double has_unchanged_files;
     double max_call_count;
     double negated_min_call_count;
     double negated_min_step_index;
@@ -71,7 +76,8 @@ class Agent {
   std::vector<RestartFile> list_rank_files() const;
   /// Whether the rank has written its restart files since it got the `save_signal`.
   bool has_written_files() const;
-  /// Copies the restart directory of a finished rank to the working directory, if the rank has changed it.
+  /// Copies the restart directory of a finished rank to the working directory, if the rank has changed it. If that
+  /// fails, it copies it to /var/tmp, and prints the path.
   Result<> keep_final_files(const AgentGroup& group) const;
   void release_rank(const Result<>& result);
   /// Updates this agent's state from its processes. Does not block.
@@ -132,6 +138,9 @@ class Agent {
   std::optional<TimePoint> file_change_time_;
   /// With a `save_signal`: the time by which all ranks must exit, since one has.
   std::optional<TimePoint> exit_deadline_;
+
+  /// As of the last request of a save by signal, or the last save by call.
+  PipeNames closed_pipes_;
 
   /// Set while a save is requested.
   std::optional<TimePoint> request_time_;

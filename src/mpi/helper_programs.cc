@@ -43,16 +43,16 @@ int run_agent(std::span<char*> arguments) {
   if (status == FLOE_OK) {
     status = floe_get_task_identity(client, &rank, &rank_count);
   }
+  static Agent* agent = nullptr;  // Never destroyed, since its thread may be waiting for a page.
   if (status == FLOE_OK) {
-    // Never destroyed, since its thread may be waiting for a page.
-    static auto* const agent = new Agent(client, rank, rank_count, std::move(options));
+    agent = new Agent(client, rank, rank_count, std::move(options));
     floe_set_cut_callback(
         client, [](const floe_task* /*task*/, void* /*data*/) { agent->handle_stop(); }, nullptr);
     status = floe_run_task(
         client, [](const floe_task* task, void* /*data*/) { return agent->run_step(*task); }, nullptr);
   }
   if (status == FLOE_STOPPED) {
-    kill_all_but_filters();  // The node waits for those.
+    kill_all_but_filters(agent != nullptr ? agent->get_closed_pipes() : PipeNames());  // The node waits for those.
   } else if (status != FLOE_OK) {
     fmt::print(stderr, "floe: {}\n", floe_get_last_error());
     kill_descendants();

@@ -12,5 +12,7 @@ inline constexpr auto kLineFilterNames = std::to_array<std::string_view>({"cut",
 
 /// The library creates the file at the path in this variable when a rank of Open MPI aborts.
 inline constexpr const char* kAbortMarkerVariable = "FLOE_ABORT_MARKER";
+/// The same when a rank enters MPI_Finalize.
+inline constexpr const char* kFinalizeMarkerVariable = "FLOE_FINALIZE_MARKER";
 
 }  // namespace floe::mpi

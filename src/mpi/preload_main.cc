@@ -6,7 +6,10 @@
 // A filter of the rank's output must hold no line at a save, since it may be killed afterwards.
 //
 // A rank of Open MPI exits in MPI_Abort, perhaps with the status of a save, and mpirun may react much later.
+//
+// A rank that waits in MPI_Finalize has ended its save, although it has not exited.
 #include <dlfcn.h>
+#include <link.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -40,7 +43,42 @@ std::atomic<WriteFunction> next_writev = nullptr;
   errno = saved_errno;
 }
 
+void create_marker(const char* variable) {
+  if (const char* path = std::getenv(variable)) {
+    ::mknod(path, S_IFREG | S_IRUSR, 0);
+  }
+}
+
+/// Returns the definition of `name` that this library hides, or null.
+void* find_next_function(const char* name) {
+  if (void* function = ::dlsym(RTLD_NEXT, name)) {
+    return function;
+  }
+  // RTLD_NEXT omits a library that was loaded with RTLD_LOCAL, as by Python.
+  link_map* object = nullptr;
+  ::dlinfo(::dlopen(nullptr, RTLD_LAZY), RTLD_DI_LINKMAP, static_cast<void*>(&object));
+  for (; object != nullptr; object = object->l_next) {
+    void* library = ::dlopen(object->l_name, RTLD_LAZY | RTLD_NOLOAD);
+    void* function = library != nullptr ? ::dlsym(library, name) : nullptr;
+    if (function != nullptr && function != ::dlsym(RTLD_DEFAULT, name)) {
+      return function;
+    }
+  }
+  return nullptr;
+}
+
+int finalize_mpi(const char* function_name) {
+  create_marker(floe::mpi::kFinalizeMarkerVariable);
+  void* function = find_next_function(function_name);
+  return function == nullptr ? -1 : reinterpret_cast<int (*)()>(function)();
+}
+
 }  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming): MPI fixes the names. Fortran bindings call the second.
+extern "C" [[gnu::visibility("default")]] int MPI_Finalize() { return finalize_mpi("MPI_Finalize"); }
+extern "C" [[gnu::visibility("default")]] int PMPI_Finalize() { return finalize_mpi("PMPI_Finalize"); }
+// NOLINTEND(readability-identifier-naming)
 
 extern "C" [[gnu::visibility("default")]] ssize_t writev(int descriptor, const iovec* segments, int segment_count) {
   if (segment_count > 0 && segment_count <= IOV_MAX) {
@@ -60,9 +98,7 @@ extern "C" [[gnu::visibility("default")]] ssize_t writev(int descriptor, const i
 // NOLINTNEXTLINE(readability-identifier-naming): PMIx fixes the name.
 extern "C" [[gnu::visibility("default")]] int PMIx_Abort(int status, const char* message, void* processes,
                                                          size_t count) {
-  if (const char* path = std::getenv(floe::mpi::kAbortMarkerVariable)) {
-    ::mknod(path, S_IFREG | S_IRUSR, 0);
-  }
+  create_marker(floe::mpi::kAbortMarkerVariable);
   // RTLD_NEXT omits a library that was loaded with RTLD_LOCAL, as by Python.
   void* library = ::dlopen("libpmix.so.2", RTLD_LAZY | RTLD_NOLOAD);
   void* function = ::dlsym(library != nullptr ? library : RTLD_NEXT, "PMIx_Abort");

@@ -101,6 +101,7 @@ Result<> RankProcess::create_directory(const std::filesystem::path& directory, V
   environment_[ipc::kRestartDirectoryVariable] = restart_directory_;
   environment_[ipc::kRankControlVariable] = directory / "control";
   environment_[kAbortMarkerVariable] = abort_marker_ = directory / "aborted";
+  environment_[kFinalizeMarkerVariable] = finalize_marker_ = directory / "finalizing";
   return Ok{};
 }
 
@@ -153,6 +154,10 @@ void RankProcess::release_proxy() {
 bool RankProcess::has_aborted() {
   return relay_ ? relay_->has_rank_aborted() : ::access(abort_marker_.c_str(), F_OK) == 0;
 }
+
+bool RankProcess::has_entered_finalize() const { return ::access(finalize_marker_.c_str(), F_OK) == 0; }
+
+void RankProcess::clear_finalize_marker() { ::unlink(finalize_marker_.c_str()); }
 
 std::string RankProcess::find_launcher_failure() {
   if (has_aborted()) {

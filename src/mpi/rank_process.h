@@ -36,12 +36,16 @@ class RankProcess {
   /// Returns why the launcher would have ended the rank by now, as in "called MPI_Abort", or "".
   std::string find_launcher_failure();
   bool has_aborted();
+  /// Whether a process of the rank has entered MPI_Finalize since `clear_finalize_marker`.
+  bool has_entered_finalize() const;
+  void clear_finalize_marker();
   /// 0 unless the rank has started and `poll_status` has not reported its exit.
   pid_t get_process_id() const { return process_ && !process_->has_exited() ? process_->get_process_id() : 0; }
 
  private:
   std::filesystem::path restart_directory_;
   std::filesystem::path abort_marker_;
+  std::filesystem::path finalize_marker_;
   ipc::RankDirectoryLock directory_lock_;
   ipc::RankControl* control_ = nullptr;
   Variables environment_;

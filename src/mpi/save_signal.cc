@@ -5,16 +5,29 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <csignal>
 #include <optional>
+#include <thread>
 
+#include "base/duration.h"
 #include "ipc/process_tree.h"
 #include "linux/files/call_filter.h"
 #include "mpi/process_files.h"
 
 namespace floe::mpi {
 namespace {
+
+/// How long a signal waits for an observed call that the observer has released.
+constexpr Duration kBlockedCallTimeout = 1s;
+constexpr Duration kTracePollInterval = 200us;
+/// System programs that catch signals only to exit, to report progress or to forward them.
+constexpr auto kUtilityNames = std::to_array<std::string_view>(
+    {"bzip2",  "cp",   "csplit", "curl",    "dd",    "flock", "gzip",   "ls",    "lz4",   "make", "mv",
+     "pbzip2", "perf", "pigz",   "ps",      "rsync", "scp",   "script", "sort",  "split", "ssh",  "strace",
+     "sudo",   "tar",  "time",   "timeout", "top",   "watch", "wget",   "xargs", "xz",    "zip",  "zstd"});
 
 /// `field` names a mask in `status`, the text of /proc/PID/status.
 uint64_t parse_signal_mask(const std::string& status, std::string_view field) {
@@ -38,7 +51,7 @@ bool has_certain_trap(pid_t shell_id, int signal_number) {
   return signal_number != SIGINT && has_signal(caught_mask, signal_number) && !has_signal(caught_mask, SIGSEGV);
 }
 
-bool is_system_utility(const std::filesystem::path& program) {
+bool is_system_program(const std::filesystem::path& program) {
   const std::string name = program.filename();
   return (program.parent_path() == "/usr/bin" || program.parent_path() == "/bin") && !name.starts_with("python") &&
          !name.starts_with("perl");
@@ -48,11 +61,12 @@ bool is_system_utility(const std::filesystem::path& program) {
 struct Candidates {
   std::vector<SignalReceiver> mpi_processes;
   std::vector<SignalReceiver> programs;
-  std::vector<SignalReceiver> trapping_shells;
+  /// Shells with a trap, and system programs.
+  std::vector<SignalReceiver> fallbacks;
   std::vector<SignalReceiver> other_shells;
 };
 
-/// `wrappers` are the ancestors of `process_id` that are in `programs` or `trapping_shells`.
+/// `wrappers` are the ancestors of `process_id` that are in `programs`, or are shells with a trap.
 void add_candidates(pid_t process_id, int signal_number, std::vector<SignalReceiver> wrappers, Candidates& candidates) {
   const SignalReceiver process{process_id, read_process_link(process_id, "exe")};
   const bool is_receiving = is_receiving_signal(process_id, signal_number);
@@ -67,12 +81,16 @@ void add_candidates(pid_t process_id, int signal_number, std::vector<SignalRecei
   }
   const auto is_program = [](const SignalReceiver& wrapper) { return !is_shell_program(wrapper.program); };
   if (is_receiving && !is_shell_program(process.program)) {
-    if (!is_system_utility(process.program) && std::ranges::none_of(wrappers, is_program)) {
+    if (is_system_program(process.program)) {
+      if (std::ranges::count(kUtilityNames, process.program.filename().native()) == 0) {
+        candidates.fallbacks.push_back(process);
+      }
+    } else if (std::ranges::none_of(wrappers, is_program)) {
       candidates.programs.push_back(wrappers.emplace_back(process));
     }
   } else if (is_receiving && wrappers.empty()) {
     if (has_certain_trap(process_id, signal_number)) {
-      candidates.trapping_shells.push_back(wrappers.emplace_back(process));
+      candidates.fallbacks.push_back(wrappers.emplace_back(process));
     } else {
       candidates.other_shells.push_back(process);
     }
@@ -108,12 +126,29 @@ std::optional<int> wait_for_trace_stop(pid_t thread_id, pid_t child_id) {
   return info.si_status >> 8 == PTRACE_EVENT_STOP ? 0 : info.si_status;
 }
 
+/// Returns once the traced thread has stopped or ended, or has been interrupted in a call that blocks.
+void interrupt_blocked_call(pid_t thread_id) {
+  TimePoint deadline = std::chrono::steady_clock::now() + kBlockedCallTimeout;
+  for (siginfo_t info{};
+       ::waitid(P_PID, thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) == 0 && info.si_pid == 0;
+       info = {}) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (absl::StrContains(read_process_file(thread_id, "wchan"), "seccomp")) {  // It waits for the observer.
+      deadline = now + kBlockedCallTimeout;
+    } else if (now > deadline) {
+      ::ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
+      return;
+    }
+    std::this_thread::sleep_for(kTracePollInterval);
+  }
+}
+
 }  // namespace
 
 std::vector<SignalReceiver> find_signal_receivers(pid_t root_id, int signal_number, bool accepts_any_shell) {
   Candidates candidates;
   add_candidates(root_id, signal_number, {}, candidates);
-  for (const auto* receivers : {&candidates.mpi_processes, &candidates.programs, &candidates.trapping_shells}) {
+  for (const auto* receivers : {&candidates.mpi_processes, &candidates.programs, &candidates.fallbacks}) {
     if (!receivers->empty()) {
       return *receivers;
     }
@@ -137,6 +172,7 @@ void send_save_signal(pid_t process_id, int signal_number, pid_t child_id) {
   if (pending_signal && is_observed_call(read_system_call(thread_id).number)) {
     do {  // Until the step's own SIGTRAP, which would otherwise kill the process.
       ::ptrace(PTRACE_SINGLESTEP, thread_id, nullptr, intptr_t{*pending_signal});
+      interrupt_blocked_call(thread_id);
       pending_signal = wait_for_trace_stop(thread_id, child_id);
     } while (pending_signal && *pending_signal != SIGTRAP);
     pending_signal = pending_signal ? std::optional(0) : std::nullopt;

@@ -136,7 +136,7 @@ int main(int argument_count, char** arguments) {
       if (must_save) {
         state.step += is_last_rank() && has_file("skew");
         write_state(state);
-        if (!drifts) MPI_Finalize(); /* It would wait for ranks that have not saved. */
+        MPI_Finalize();
         return 0;
       }
     } else {
