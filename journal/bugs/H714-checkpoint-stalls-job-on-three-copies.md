@@ -1,6 +1,6 @@
 # H714: On disks of three copies, the second checkpoint slowed a job 25-fold for good
 
-State: fixed, except for a wait during each checkpoint's flush
+State: partly fixed
 
 **Found by** an independent tester (a model). A job that rewrote its memory in steps of 1 s took 25 to 29 s for each after its second checkpoint.
 

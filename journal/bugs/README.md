@@ -481,7 +481,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H611](H611-rebuild-on-slowed-disks.md) | A rebuild made no progress on disks that had slowed down | fixed |
 | [H660](H660-two-nodes-with-one-link.md) | Two nodes that each had one link did not reach each other | partly fixed |
 | [H661](H661-stall-lowers-dirty-limits.md) | One stalled batch kept every dirty limit low | fixed |
-| [H714](H714-checkpoint-stalls-job-on-three-copies.md) | On disks of three copies, the second checkpoint slowed a job 25-fold for good | fixed |
+| [H714](H714-checkpoint-stalls-job-on-three-copies.md) | On disks of three copies, the second checkpoint slowed a job 25-fold for good | partly fixed |
 | [H715](H715-outage-after-thaw-never-thaws.md) | An outage just after an automatic thaw left the cluster frozen | fixed |
 | [H716](H716-restore-deposes-leader.md) | A restore without a rack deposed the leader, and the status advised `floe restore` | fixed |
 | [H717](H717-listing-pinned-cuts-is-quadratic.md) | Listing the cuts was quadratic in the pins, and blocked the leader | fixed |
