@@ -273,6 +273,8 @@ TEST_P(RewritingJob, WaitsAtMostForEachCheckpoint) {
   EXPECT_LT(longest_step_time_, 2 * kFlushTime);
   if (GetParam() <= 32) {
     EXPECT_GT(get_probe_count("control.credit_kept_without_space"), 0);
+    // H714, an expected failure: the job does not keep the speed that it has on four copies.
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(step_count_, 112), "step_count_");
   }
 }
 

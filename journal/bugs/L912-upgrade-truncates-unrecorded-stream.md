@@ -6,4 +6,6 @@ State: open
 
 **Cause.** That cut lacks the file's key ([L745](L745-flush-of-cut-is-not-recorded.md)), and its record cannot be told from one whose steps wrote no such file.
 
-**Proposed fix.** Have every process report `kRewriteTrackingKey`, and name what a start truncates if the record lacks it. A checkpoint before the freeze avoids the bug. It has no test.
+**Proposed fix.** Have every process report `kRewriteTrackingKey`, and name what a start truncates if the record lacks it. A checkpoint before the freeze avoids the bug.
+
+**Test.** `RestartTrackerTest.StreamWhoseKeyAnEarlierReleaseOmittedIsNamed` is an expected failure.

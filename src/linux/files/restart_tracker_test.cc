@@ -1,6 +1,7 @@
 // Runs the calls of a task's processes through the real FileCallHandler, and then as the kernel would.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -289,6 +290,16 @@ TEST(RestartTrackerTest, FileOfAReleaseWithoutKeysIsKeptAndNamed) {
   TestProcess(job).open_file("history", O_RDWR | O_TRUNC);
   EXPECT_EQ(read_file(job.get_path("history.floe-1")), "records\n");
   EXPECT_EQ(job.named_paths, std::set{job.get_path("history")});
+}
+
+// L912, an expected failure: the record is that of a job of 3ba315a6 whose freeze made the file's first write.
+TEST(RestartTrackerTest, StreamWhoseKeyAnEarlierReleaseOmittedIsNamed) {
+  TestJob job;
+  job.observation.is_resumed = true;
+  std::ofstream(job.get_path("history")) << "records\n";
+  TestProcess(job).open_file("history", O_WRONLY | O_TRUNC);
+  EXPECT_NE(job.read_all_bytes().find("records"), std::string::npos);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.named_paths.size(), 1), "named_paths");
 }
 
 TEST(RestartTrackerTest, TruncationIsRefusedIfItsBytesCannotBeKept) {
