@@ -47,6 +47,7 @@ or etcd passed 40 times each, and `ServesOnlyWithMajority` and ten others 150 ti
 | `test_incomplete_save_never_counts` | The signal, against the trap of rank 0 | It waits for both ranks. |
 | `test_detach_does_not_hide_an_old_disk` | It copied the disk of a running node. | The node is paused. |
 | `test_detach_under_load` | The ocean job could end before the detaches, and the test then passed without moving it. | A `StepGate` at half of the steps |
+| `test_earlier_deadline_overtakes_a_slow_detach...` | One status, against the report of a node at 20 kB/s after a view change (1 of 12 runs under load) | It waits for the state, and requires that the slow detach is still open. |
 | The callers of `list_processes` | `floe tasks` omits the process ids of a node that needs over 0.5 s. | It waits for every id. |
 
 `test_backup_outlasts_the_expiry_of_its_cut` keeps a race: its commands take 0.3 to 0.4 s, and the backup 7 to 12 s (3 runs). A lower disk rate would slow both.

@@ -156,6 +156,17 @@ TEST_F(GroupAlarmTest, ThawEndsAnAlarmThatAStartingLeaderHasRecorded) {
   EXPECT_FALSE(cluster->get_record().is_alarmed);
 }
 
+// H924, from seed 486: the status advised a group's restore, which the recorded alarm refuses.
+TEST_F(GroupAlarmTest, StatusShowsAnAlarmThatAStartingLeaderHasRecorded) {
+  options.node_count = 3;
+  start_groups(kNode0);
+  cluster->pause(kNode0);
+  wait_for(start_freeze(5s));
+  run_for(2 * kNodeTimeout);
+  ASSERT_TRUE(cluster->get_record().is_alarmed);
+  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kFreezing);
+}
+
 // L727.
 TEST_F(GroupAlarmTest, AlarmJoinsAFreezeThatWaitsForADeadHome) {
   start_groups(kNode4);

@@ -135,7 +135,9 @@ def test_earlier_deadline_overtakes_a_slow_detach_and_every_cut_restores(cluster
 
     detach_and_wipe(cluster, [12], deadline="60s")
 
-    assert list_nodes(cluster, "leaving") == [11]
+    # The slow node is unreachable until it has fetched the new view.
+    wait_until(lambda: list_nodes(cluster, "leaving") == [11], "only node 11 is leaving")
+    assert slow_detach.poll() is None
     cluster.set_rates(11, network_rate="1GB/s")
     assert slow_detach.wait() == 0
     cluster.cut_power()

@@ -109,7 +109,9 @@ Future<wire::StatusReplyT> Leader::get_status() {
   } else if (restore_) {
     status.state = wire::ClusterState::kRestoring;
     status.reason = add_disk_failures(context_, restore_->get_progress());
-  } else if (generation_ && (generation_->is_freezing() || generation_->is_freeze_pending())) {
+  } else if (generation_ && (generation_->is_freezing() || generation_->is_freeze_pending() ||
+                             (!generation_->is_serving() && context_.get_record().is_alarmed &&
+                              context_.get_record().mode == wire::Mode::kRunning))) {
     status.state = wire::ClusterState::kFreezing;
   } else if (status.state != wire::ClusterState::kFrozen && !degradation.empty() && !is_powering_on()) {
     status.state = wire::ClusterState::kDegraded;
