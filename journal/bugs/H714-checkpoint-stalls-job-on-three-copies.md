@@ -23,6 +23,10 @@ These are simulated, with a checkpoint of 5.5 s every 25 s.
 **What is left.** At the end of a checkpoint the disks hold two cuts, and must have room for the dirty pages: three copies, in 85% of the 15/16 that
 compaction leaves. So below 3.8 copies, a job that rewrites everything waits for the flush. H976 is an alarm during that wait.
 
+The slow state also still occurs with real processes. An independent tester (a model) ran 4 nodes with disks of 64 MiB and 20 MB/s, and a job that rewrites 34.4 MiB
+in each step of 100 ms, which is 3.7 copies. After the second or third checkpoint it stayed at 0.3 of 9.7 steps/s in 4 of 5 runs. Disks of 96 MiB passed.
+The suspected cause is that one futile sweep lowers the credit, after which forced writeback keeps later sweeps futile. `RewritingJob` does not reproduce it.
+
 **Rejected.** Counting the running checkpoint's stripes as free: an alarm would then need a sweep, which a dead node blocks. Keeping the credit only from a
 checkpoint to its sweep, which was the first fix: the job still fell into the slow state after a thaw. Keeping it for plain clients too:
 their pages then stay dirty, and the freeze of `FreezeFitsAlthoughTwoDisksBecomeSlow`, whose disks slow down tenfold, missed its deadline.

@@ -227,9 +227,15 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L777](L777-final-restart-files-are-discarded.md) | The GROMACS recipe discarded the final checkpoint | fixed |
 | [L901](L901-ended-job-on-unmounted-file-system.md) | The files of an interrupted restore stay mixed if they are mounted after the power-on | open |
 | [L912](L912-upgrade-truncates-unrecorded-stream.md) | After an upgrade, a stream that only the old release's freeze has written is truncated and not named | open |
+| [L916](L916-stream-in-large-object.md) | A checkpoint omitted a C++ stream in a large object | fixed |
+| [L917](L917-late-filter-open.md) | A filter that opens its file late loses the first step's lines | open |
 | [L922](L922-return-during-checkpoint-marks-home.md) | A laptop's return of saved pages made an idle home a writer | fixed |
 | [L940](L940-pause-hides-failed-signal-save.md) | A pause succeeded after a failed signal save | fixed |
 | [L944](L944-filter-buffer-is-lost-in-crash.md) | A power cut loses the lines that a rank's filter holds in a buffer of its own | open |
+| [L946](L946-system-program-gets-no-save-signal.md) | A model in /usr/bin never got the save signal | fixed |
+| [L947](L947-save-signal-withheld-from-blocked-call.md) | The save signal was withheld from a blocked call | fixed |
+| [L948](L948-helper-with-piped-stdin-delays-saves.md) | A helper with a pipe as stdin added 20 s to each signal save | fixed |
+| [L949](L949-exit-trap-delays-save-signal.md) | A trap for EXIT delayed the save signal by 30 s | fixed |
 | [L950](L950-second-restore-races-with-file-rollback.md) | A second restore raced with the first one's file rollback | fixed |
 | [L951](L951-dropped-node-continues-file-rollback.md) | A node that woke after its loss continued a rollback, over the job's newer output | fixed |
 | [L952](L952-slow-callback-blocks-flush.md) | A slow cut callback blocked the flush of a job's files | fixed |
@@ -349,6 +355,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W900](W900-lost-index-before-first-change.md) | The loss of all undo logs goes unnoticed if the cut precedes the job's first change | open |
 | [W910](W910-exit-text-in-compressed-pipeline.md) | Text that the exit prints repeats in `model \| gzip > log.gz` | open |
 | [W913](W913-continued-stream-misbehaves.md) | A continued file ignored a seek, reported position 0, and kept a lock | fixed |
+| [W914](W914-first-step-reads-at-end.md) | A resumed step read its continued file at the end | partly fixed |
 | [W920](W920-jobs-resume-on-drained-ups.md) | Jobs resumed after a power-on although the UPS counted as empty | fixed |
 | [W953](W953-yield-hides-long-steps.md) | After one yield, the status ignored the measured step time | fixed |
 | [W954](W954-yield-beside-a-collective.md) | A polling step that also called a collective could not be stopped | fixed |
@@ -501,7 +508,9 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H786](H786-signal-save-times-out-early.md) | A signal save was abandoned after 10 s | fixed |
 | [H787](H787-calls-change-read-only-region.md) | `read` into a read-only region raised SIGSEGV, and its client could delete the region | fixed |
 | [H911](H911-checkpoint-pauses-for-unknown-library.md) | A job returns paused from a checkpoint because it links an unknown library | open |
+| [H915](H915-deferral-with-unequal-call-counts.md) | A deferred yield blocks a job for 5 s if its tasks make different numbers of exchanges | open |
 | [H921](H921-failed-host-activated.md) | A node that had already failed became an active host, and caused a rollback | fixed |
+| [H924](H924-status-hides-alarm-of-starting-leader.md) | The status advised a restore that a recorded alarm refused | fixed |
 | [H941](H941-old-allocation-pauses-job.md) | The command of an ended allocation paused the job in its next one | fixed |
 | [H942](H942-save-deadlocks-under-mpich-4-2.md) | A save deadlocked under MPICH 4.2 on several machines | fixed |
 | [H943](H943-suspended-task-keeps-own-lock.md) | A suspended task keeps the locks that it has taken | open |
@@ -511,6 +520,8 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H968](H968-rejoin-reverts-reloaded-rates.md) | A laptop forgot the rates that SIGHUP had applied when it rejoined | fixed |
 | [H969](H969-lock-wakeup-interrupts-next-call.md) | After a wait for a lock in a region, the next blocking call can fail with EINTR | open |
 | [H976](H976-alarm-late-in-checkpoint-on-three-copies.md) | On disks of exactly three copies, an alarm late in a checkpoint interrupts the job | open |
+| [H985](H985-failed-signal-save-stalls-in-finalize.md) | A failed signal save stalled the job for 10 minutes | fixed |
+| [H986](H986-finished-job-fails-in-read-only-directory.md) | A finished job failed if its working directory was read-only | fixed |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |

@@ -45,6 +45,7 @@ inline constexpr size_t kMaxFileKeyCount = 2048;
 /// One of these and the path are the key of a file that a start has opened. See StreamContinuation.
 inline constexpr const char* kStreamKeyPrefix = "stream:";
 inline constexpr const char* kIrregularKeyPrefix = "irregular:";
+inline constexpr const char* kMultistepKeyPrefix = "multistep:";
 /// The job's steps have run under a release that reports kRewrittenFileSuffix.
 inline constexpr const char* kRewriteTrackingKey = "rewrites";
 /// A task has had a NetCDF dataset without a descriptor.

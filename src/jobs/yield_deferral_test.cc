@@ -1,5 +1,6 @@
 // A long step that polls floe_should_yield can be stopped although its tasks wait for each other.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "jobs/test_cluster.h"
 
@@ -10,7 +11,7 @@ using sim::SimulatedProcess;
 using sim::SimulatedTask;
 using wire::StepResult;
 
-enum class Wait : uint8_t { kAllreduce, kNeighborBarrier, kExchange };
+enum class Wait : uint8_t { kAllreduce, kNeighborBarrier, kExchange, kExchangePerSide };
 
 /// The parameters are the number of hosts, and the call that ends each iteration of the step.
 class YieldDeferralTest : public testing::TestWithParam<std::tuple<size_t, Wait>> {
@@ -54,6 +55,16 @@ class YieldDeferralTest : public testing::TestWithParam<std::tuple<size_t, Wait>
         co_await task.wait_at_barrier();
       } else if (std::get<Wait>(GetParam()) == Wait::kNeighborBarrier) {
         co_await task.wait_for_neighbors();
+      } else if (std::get<Wait>(GetParam()) == Wait::kExchangePerSide) {
+        for (uint32_t peer = 0; peer < kTaskCount; ++peer) {
+          if (peer + 1 == task.get_index() || peer == task.get_index() + 1) {
+            int received_iteration = -1;
+            const Transfer send{.task_index = peer, .address = &progress.iteration, .size = sizeof(int), .count = 1};
+            const Transfer receive{.task_index = peer, .address = &received_iteration, .size = sizeof(int), .count = 1};
+            Future<> exchange = task.exchange(std::span(&send, 1), std::span(&receive, 1));
+            co_await std::move(exchange);
+          }
+        }
       } else {
         int received_iteration = -1;
         const Transfer send{.task_index = (task.get_index() + 1) % kTaskCount,
@@ -117,6 +128,25 @@ TEST(YieldDeferral, EndsIfTheYieldedTaskNeverMakesTheCall) {
 INSTANTIATE_TEST_SUITE_P(, YieldDeferralTest,
                          testing::Combine(testing::Values(1, 2, 4),
                                           testing::Values(Wait::kAllreduce, Wait::kNeighborBarrier, Wait::kExchange)));
+
+using UnequalCallCountTest = YieldDeferralTest;
+
+// H915, an expected failure: the tasks at the ends of a chain never reach the call count of the others.
+TEST_P(UnequalCallCountTest, JobStopsBeforeTheDeferralTimesOut) {
+  row_counts_ = {1, 4, 1, 2};
+  start_job();
+  Duration longest_stop_time{};
+  for (int stop_index = 0; stop_index < 20; ++stop_index) {
+    clock_.run_for(2s + stop_index * 37ms);
+    const auto start_time = clock_.now();
+    std::ignore = cluster_.hold_jobs(60s);
+    longest_stop_time = std::max(longest_stop_time, clock_.now() - start_time);
+    cluster_.release_jobs();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_stop_time, 5s), "longest_stop_time");
+}
+
+INSTANTIATE_TEST_SUITE_P(Chain, UnequalCallCountTest, testing::Values(std::tuple(size_t{4}, Wait::kExchangePerSide)));
 
 }  // namespace
 }  // namespace floe

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-OPEN_FOR_UPDATE = "log = open('log', 'r+b' if exists('log') else 'wb')"
+OPEN_FOR_UPDATE = "log = open('log', 'r+b' if exists('log') else 'w+b')"
 
 
 def run_in_two_processes(cluster, jobs, setup, step):
@@ -32,6 +32,20 @@ def test_first_step_sees_the_position_at_the_end(cluster, jobs):
     setup = "import numpy; log = open('log', 'wb')"
     step_count = run_in_two_processes(cluster, jobs, setup, "numpy.array([log.tell()]).tofile(log)")
     assert np.fromfile(jobs.directory / "log", np.int64).tolist() == list(range(0, 8 * step_count, 8))
+
+
+def test_first_step_reads_the_records_of_earlier_steps(cluster, jobs):
+    step = "if not calls: calls.append(len(log.read())); assert calls == [task.step_index]"
+    step += "\nlog.write(b'x'); log.flush()"
+    step_count = run_in_two_processes(cluster, jobs, f"{OPEN_FOR_UPDATE}; calls = []", step)
+    assert (jobs.directory / "log").read_bytes() == b"x" * step_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W914: one record cannot be told from a rewritten state")
+def test_first_step_reads_the_only_earlier_record(cluster, jobs):
+    step = "if not calls: calls.append(1); log.write(b'second' if log.read() else b'first'); log.flush()"
+    run_in_two_processes(cluster, jobs, f"{OPEN_FOR_UPDATE}; calls = []", step)
+    assert (jobs.directory / "log").read_bytes() == b"firstsecond"
 
 
 def test_close_releases_the_lock_of_a_continued_file(cluster, jobs):
@@ -65,3 +79,19 @@ def test_checkpoint_flushes_a_compressor_beside_a_sleeping_thread(cluster, jobs)
     """
     jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
     assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L917: the filter's open counts as a step's")
+def test_filter_that_opens_its_file_late_loses_no_line(installation, cluster, tmp_path):
+    (tmp_path / "model.py").write_text(
+        "import floe\n"
+        "def run_step(task):\n"
+        "    print(task.step_index, flush=True)\n"
+        "    return floe.Step.DONE if task.step_index == 2 else floe.Step.NEXT\n"
+        "floe.connect().run_task(run_step)\n"
+    )
+    script = '"$0" "$1" | { read -r line; exec >"$2"; echo "$line"; cat; }'
+    command = ["bash", "-c", script, installation.python, tmp_path / "model.py", tmp_path / "log"]
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--replace-processes", "--", *command)
+    assert (tmp_path / "log").read_text().split() == ["0", "1", "2"]

@@ -36,6 +36,16 @@ def test_cpp_stream_is_flushed_beside_idle_threads(installation, cluster, tmp_pa
     check_record_of_every_frozen_step(installation, cluster, tmp_path, ["env", "OMP_WAIT_POLICY=active", program, mode])
 
 
+def test_checkpoint_flushes_a_cpp_stream_in_a_large_object(installation, cluster, tmp_path):
+    command = [installation.compile_program(DIRECTORY / "large_object_history.cc")]
+    cluster.create(1, checkpoint_interval="off")
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--background", "--", *command, tmp_path / "log")
+    cluster.wait_for_step("job", 5)
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    cluster.cut_power()
+    assert (tmp_path / "log").read_text().startswith("0\n1\n2\n3\n4\n")
+
+
 @pytest.mark.parametrize("flags", [[], ["-static-libgfortran"]], ids=["shared", "static"])
 def test_fortran_unit_from_newunit_is_flushed(installation, cluster, tmp_path, flags):
     program = installation.compile_program(DIRECTORY / "new_unit_history.f90", DIRECTORY / "history_kernel.f90", *flags)

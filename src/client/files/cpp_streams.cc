@@ -21,6 +21,9 @@
 namespace floe {
 namespace {
 
+/// Bounds the second search, which reads the mappings of arrays too.
+constexpr uintptr_t kMaxArrayMappingSize = uintptr_t{4} << 30;
+
 template <typename Character>
 class FileBufferLayout : std::basic_filebuf<Character> {
  public:
@@ -78,23 +81,26 @@ std::set<FILE*> list_unused_c_streams() {
 }
 
 /// Calls `visit` with each of `streams` that is stored in the process's memory, and with the address of that pointer.
-void search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*, uintptr_t)> visit) {
-  if (streams.empty()) {
-    return;
-  }
-  visit_object_memory([&](uintptr_t address, std::span<const uintptr_t> words) {
+/// Returns false if it has omitted a mapping.
+bool search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*, uintptr_t)> visit,
+                   uintptr_t max_mapping_size = kMaxArenaSize) {
+  const auto search_chunk = [&](uintptr_t address, std::span<const uintptr_t> words) {
     for (size_t index = 0; index < words.size(); ++index) {
       if (auto* const stream = reinterpret_cast<FILE*>(words[index]);
           stream >= *streams.begin() && stream <= *streams.rbegin() && streams.contains(stream)) {
         visit(stream, address + index * sizeof(uintptr_t));
       }
     }
-  });
+  };
+  return streams.empty() || visit_object_memory(search_chunk, max_mapping_size);
+}
+
+bool imports_cpp_file_streams() {
+  return is_symbol_imported("filebuf", "/libstdc++") || is_symbol_imported("fstream", "/libstdc++");
 }
 
 }  // namespace
 
-// The search omits large mappings. So a stream with no owner counts as unused only in a program without C++ streams.
 std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams, bool ignores_threads) {
   std::erase_if(address_by_stream_, [&](const auto& entry) {
     return !streams.contains(entry.first) ||
@@ -104,22 +110,28 @@ std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams, bool igno
   for (FILE* stream : streams) {
     if (address_by_stream_.try_emplace(stream, 0).second) {
       new_streams.insert(stream);
+      unsearched_streams_.erase(stream);
     }
   }
-  search_memory(new_streams, [&](FILE* stream, uintptr_t address) {
+  const auto record_owner = [&](FILE* stream, uintptr_t address) {
     if (uintptr_t& known = address_by_stream_[stream];
         has_known_owner(address) || (known == 0 && has_unknown_owner(address))) {
       known = address;
     }
-  });
+  };
+  if (!search_memory(new_streams, record_owner) && imports_cpp_file_streams()) {
+    std::erase_if(new_streams, [&](FILE* stream) { return address_by_stream_[stream] != 0; });
+    if (!search_memory(new_streams, record_owner, kMaxArrayMappingSize)) {
+      unsearched_streams_.merge(new_streams);
+    }
+  }
   std::set<int> descriptors;
   std::optional<bool> has_other_threads;
   for (const auto& [stream, address] : address_by_stream_) {
     if (address != 0 && !has_other_threads) {
       has_other_threads = !ignores_threads && has_other_program_threads();
     }
-    if (address == 0 ? !is_symbol_imported("filebuf", "/libstdc++") && !is_symbol_imported("fstream", "/libstdc++")
-                     : !*has_other_threads && flush_owner(address)) {
+    if (address == 0 ? !imports_cpp_file_streams() : !*has_other_threads && flush_owner(address)) {
       descriptors.insert(::fileno_unlocked(stream));
     }
   }
@@ -127,8 +139,9 @@ std::set<int> CppStreams::flush_owners(const std::set<FILE*>& streams, bool igno
 }
 
 bool CppStreams::has_no_owner(int descriptor) const {
-  return std::ranges::any_of(address_by_stream_, [descriptor](const auto& entry) {
-    return entry.second == 0 && ::fileno_unlocked(entry.first) == descriptor;
+  return std::ranges::any_of(address_by_stream_, [&](const auto& entry) {
+    return entry.second == 0 && !unsearched_streams_.contains(entry.first) &&
+           ::fileno_unlocked(entry.first) == descriptor;
   });
 }
 

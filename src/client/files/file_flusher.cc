@@ -160,7 +160,7 @@ FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::st
     }
     return has_cpp_file_stream() ? flush.get_library_certainty() : Certainty::kKnown;
   }
-  // It is a C stream that the program has not used yet, unless its C++ stream is in a mapping that the search omits.
+  // It is a C stream that the program has not used yet.
   if (cpp_streams_.has_no_owner(descriptor) && !has_library_format(path, file) && !has_unknown_stream_runtime()) {
     return Certainty::kPresumed;
   }

@@ -193,6 +193,11 @@ uint64_t StreamContinuation::position_stream(const ObservedFile& file) {
   if (stream.may_be_unit) {
     return stream.is_at_end ? std::max<off_t>(position, 0) : is_behind ? stream.earlier_size : 0;
   }
+  // After a single step, a write at the old position may also be that of a step which rewrites the file.
+  if (!stream.is_truncation_skipped && (::fcntl(stream.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDWR &&
+      has_file_key(observation_, kMultistepKeyPrefix + file.path)) {
+    return 0;
+  }
   if (is_behind) {
     ::lseek(stream.descriptor.get(), 0, SEEK_END);
   }
@@ -231,9 +236,16 @@ void StreamContinuation::note_step_write(const FileCall& call, const ObservedFil
     return;
   }
   if (offset != file.size || call.offset || (state_.is_stopped && !may_continue_after_exit(call, file))) {
-    note_irregular_change(file.path);
-  } else if (reported_paths_.try_emplace(file.path, false).second) {
+    return note_irregular_change(file.path);
+  }
+  if (reported_paths_.try_emplace(file.path, false).second) {
     state_.add_event(FileEventKind::kContinuable, kStreamKeyPrefix + file.path);
+  }
+  const std::optional<uint64_t> step = state_.read_step_index();
+  if (auto& first_step = first_step_by_path_.try_emplace(file.path, step).first->second;
+      first_step && step && first_step != step) {
+    first_step.reset();
+    state_.add_event(FileEventKind::kContinuable, kMultistepKeyPrefix + file.path);
   }
 }
 

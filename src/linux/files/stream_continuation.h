@@ -44,6 +44,7 @@ class StreamContinuation {
 
   /// Call it when the process is about to begin its steps. Moves its descriptor to the end of the file, so that a step
   /// sees that position and can seek elsewhere. Returns the offset to which it must move a Fortran unit itself, or 0.
+  /// A descriptor through which the step may read earlier records moves at its first write instead.
   uint64_t position_stream(const ObservedFile& file);
   /// Whether `position_stream` has moved the descriptor, so that only a seek of the program leads to offset 0.
   bool is_positioned(const std::string& path) const;
@@ -77,6 +78,8 @@ class StreamContinuation {
   std::map<std::string, Stream> streams_;
   /// By path: whether the last report has called the file irregular.
   std::map<std::string, bool> reported_paths_;
+  /// By path: the first step that has appended to the file. Empty once a second one has been reported.
+  std::map<std::string, std::optional<uint64_t>> first_step_by_path_;
 };
 
 /// Unlike C and C++ streams libgfortran sets O_CLOEXEC, but so does Python. It may be linked statically.
