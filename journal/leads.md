@@ -62,3 +62,7 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 ## Possible regressions of speed
 
 `floe import` reached 0.76 GB/s at 2481d0bb and 1.34 at f58a96d, and the `uneven` case 1.31 against 1.44 at 66acf68. They did not run side by side, so the machine may be the cause.
+
+## Redundancy after an alarm
+
+`outage.py --faults none` printed a redundancy of 0 in three runs each of 3ba315a6 and e49007a7 ([the runs](cost-of-failing-safe.md)). docs/performance.md has 2, for 66acf68. The cause is unknown.
