@@ -237,6 +237,7 @@ The verdicts are model-labelled. Independent testers (models) read the changes t
 |---|---|---|
 | Nine tests of `test_file_rollback.py`, three of `test_backup_files.py` | They expect a pause, and resume the job. | A rollback without proof now pauses it. |
 | `test_file_that_a_new_process_erases_is_named`; the case `changed_program` | An easier trigger; removed | More files are continued, and a checkpoint replaces only a pipeline. |
+| `LaptopsThatRunLowTogetherAllLeaveInTime` | The batteries run low 1.85 s later. The former instant is an expected failure. | It passed by its timing alone ([L918](bugs/L918-laptops-miss-their-detaches.md)). No second reader has checked this change. |
 | `test_recreated_files.py` | A large file is copied by each process. | No erasure goes without a copy. |
 | `WriteOfAnotherProgram...Renamed` | The other program's file is expected as `new.floe-1`. | |
 | `test_open_file_that_libfloe_cannot_flush_is_named` | No longer has a mapping, a gzip file or `os.open` | Those are now flushed. |

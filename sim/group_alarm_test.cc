@@ -158,11 +158,15 @@ TEST_F(GroupAlarmTest, ThawEndsAnAlarmThatAStartingLeaderHasRecorded) {
 
 // H924, from seed 486: the status advised a group's restore, which the recorded alarm refuses.
 TEST_F(GroupAlarmTest, StatusShowsAnAlarmThatAStartingLeaderHasRecorded) {
-  options.node_count = 3;
+  victim_group = kDefaultGroup;
   start_groups(kNode0);
-  cluster->pause(kNode0);
-  wait_for(start_freeze(5s));
-  run_for(2 * kNodeTimeout);
+  expect_completed(start_cut());
+  store_word(kNode0, victim_group, kOldValue);
+  cluster->crash(kNode0);
+  cluster->start(kNode0);
+  run_for(200ms);
+  start_freeze(3s).detach();
+  run_for(500ms);
   ASSERT_TRUE(cluster->get_record().is_alarmed);
   EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kFreezing);
 }

@@ -51,7 +51,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L44](L44-detach-ignores-ups-runtime.md) | A detach was admitted by the configured deadline, not the UPS's runtime | fixed |
 | [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
 | [L46](L46-joined-slow-link.md) | The writers never measured their link to a joined holder | fixed |
-| [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | fixed |
+| [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | partly fixed |
 | [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | fixed |
 | [L49](L49-restarted-freeze-deadline.md) | A freeze that restarted forgot the UPS's shorter runtime | fixed |
 | [L50](L50-unreadable-cut-completed.md) | `down` and `verify` exited with 0 for a cut that was known to be unreadable | fixed |
