@@ -167,8 +167,9 @@ TEST_F(GroupAlarmTest, StatusShowsAnAlarmThatAStartingLeaderHasRecorded) {
   run_for(200ms);
   start_freeze(3s).detach();
   run_for(500ms);
+  const wire::StatusReplyT status = call<wire::StatusReplyT>(wire::StatusRequestT{});
   ASSERT_TRUE(cluster->get_record().is_alarmed);
-  EXPECT_EQ(call<wire::StatusReplyT>(wire::StatusRequestT{}).state, wire::ClusterState::kFreezing);
+  EXPECT_EQ(status.state, wire::ClusterState::kFreezing);
 }
 
 // L727.

@@ -8,6 +8,7 @@ State: fixed
 
 **Fix.** An image's root has only its own region. The roots count in the reserve and the prediction. An image needs room for one more set of manifests and
 roots beside the reserve. Otherwise optional cuts expire and a sweep runs, and if that does not suffice it is refused.
+An image is admitted if the reserve is gone already: the first fix refused every export once another program had filled one disk of three.
 
 **Rejected.** Waiting for the space: an image that waits delays every checkpoint.
 

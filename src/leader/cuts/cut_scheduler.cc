@@ -568,7 +568,9 @@ Future<> CutScheduler::wait_until_image_allowed() {
     co_await when_any(stops_.wait_for_change(), sleep_for(context_.clock, kRetryDelay));
   }
   co_await wait_for_freeze_to_end();
-  if (!is_frozen(context_.get_record()) && reclaimer_.lacks_room_for_blobs()) {
+  // If another program has filled a disk, the reserve is gone already, and an export is how the data get out.
+  if (!is_frozen(context_.get_record()) && reclaimer_.lacks_room_for_blobs() &&
+      measure_disk_space(context_).get_reserved_fraction() <= 1) {
     co_await reclaimer_.make_room_for_blobs("an export or snapshot");
     co_return co_await wait_until_image_allowed();  // A freeze may have begun meanwhile.
   }
