@@ -11,6 +11,12 @@ No single machine holds 2 TB, and on one machine all nodes share the processors,
    does every completed cut survive power losses that drop unsynced writes? Processes on one kernel cannot lose those.
 4. With 2 TB again: does the restore reach full speed sooner once only the lost tasks move, and does the job also run with the
    default deadline and a periodic checkpoint?
+5. On 28 machines, each with the share of the 2 TB job that one has there: which machines are last in a cut and why, and what throttles a host at
+   the default deadline? On one machine no tunnel or stolen time competes with the nodes. The same cluster rehearses the next question.
+6. With 2 TB and the default deadline and checkpoint interval, for 100 steps: does the job keep its digest through a periodic checkpoint, a UPS alarm at the worst
+   prediction, a power cut, two destroyed machines, a second alarm during the reload and a detach of 30? How far is each phase from its limit, and from the MPI twin?
+7. On 1,000 nodes, 25 on each of 40 machines: does an alarm complete beside a slow link, after a rack's loss and with the leader's rack cut off, with no
+   needless election? 1,000 nodes overload one machine's 32 cores.
 
 ## The second run with 2 TB
 
