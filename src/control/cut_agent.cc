@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentVerifyCount = 8;
 constexpr size_t kMaxProblemCount = 8;
+constexpr Duration kMinLoggedCutDuration = 1s;
 
 bool is_freeze_awaiting_jobs(const wire::DirectiveT& directive) {
   return directive.is_freezing && static_cast<StopLevel>(directive.stop_level) < StopLevel::kWritesStopped;
@@ -132,6 +133,7 @@ Future<wire::OwnershipSummaryT> CutAgent::check_ownership() {
 
 Future<wire::OwnershipSummaryT> CutAgent::measure_and_capture(wire::CaptureRequestT request) {
   co_await participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
+  times_.request = clock_.now();
   if (request.file_measurement_seconds > 0) {
     GroupScope groups;
     std::ranges::transform(request.groups, std::back_inserter(groups), &wire::CapturedGroupT::name);
@@ -167,6 +169,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
     return participant_.check_stopped(request.epoch, StopLevel::kWritesStopped);
   };
   flush_.reset();
+  times_.start = clock_.now();
   Future<FlushedPages> pages = writeback.begin_capture();
   OwnershipChecksum owned;
   OwnershipChecksum directory;
@@ -209,6 +212,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
     groups[index].keeps_changing = participant_.get_write_recorder().handle_capture(name);
     summary.has_unheld_job |= groups[index].jobs.has_unheld_job;
   }
+  times_.seal = clock_.now();
   writeback.seal_capture();
   flush_.emplace(request.epoch, flush(std::move(pages), std::move(groups)));
   co_return summary;
@@ -216,6 +220,7 @@ Future<wire::OwnershipSummaryT> CutAgent::capture(wire::CaptureRequestT request)
 
 Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vector<GroupCapture> groups) {
   FlushedPages flushed = co_await std::move(pages);
+  times_.pages = clock_.now();
   spdlog::debug("the cut is writing this node's manifest");
   std::vector<std::vector<wire::OwnedExtent>> extents_by_group(groups.size());
   if (groups.size() == 1) {
@@ -244,6 +249,7 @@ Future<wire::FlushReplyT> CutAgent::flush(Future<FlushedPages> pages, std::vecto
     wire::FlushedGroupT group = co_await std::move(pending);
     reply.groups.push_back(std::make_unique<wire::FlushedGroupT>(std::move(group)));
   }
+  times_.manifests = clock_.now();
   reply.flushed_bytes = flushed.flushed_page_count * kPageSize;
   reply.has_damaged_fragments = participant_.get_store().has_damaged_fragments();
   co_return std::move(reply);
@@ -287,6 +293,13 @@ Future<wire::FlushReplyT> CutAgent::finish_flush(wire::FlushRequestT request) {
   }
   wire::FlushReplyT reply = co_await std::move(flushing);
   co_await std::move(syncing);
+  spdlog::log(clock_.now() - times_.request >= kMinLoggedCutDuration ? spdlog::level::info : spdlog::level::debug,
+              "saved {} MB of the cut of epoch {} in {:.2f} s: {:.2f} to protect, {:.2f} to capture, {:.2f} for the "
+              "pages, {:.2f} for the manifest, {:.2f} for the files",
+              reply.flushed_bytes / 1'000'000, request.epoch, to_seconds(clock_.now() - times_.request),
+              to_seconds(times_.start - times_.request), to_seconds(times_.seal - times_.start),
+              to_seconds(times_.pages - times_.seal), to_seconds(times_.manifests - times_.pages),
+              to_seconds(clock_.now() - times_.manifests));
   reply.unsynced_files = files_.is_cut_synced() ? std::vector<std::string>() : files_.list_unsynced_files();
   reply.failed_files = files_.list_failed_files();
   reply.has_nonlocal_disk = !disk_.describe_durability_problem().empty();

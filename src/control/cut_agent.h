@@ -54,6 +54,14 @@ class CutAgent : public AsyncScope {
   /// When a verification first paused for the present freeze.
   std::optional<TimePoint> pause_time_;
   uint64_t capture_count_ = 0;
+  /// When the latest capture was requested and began, was sealed, and had its pages and its manifests durable.
+  struct CaptureTimes {
+    TimePoint request;
+    TimePoint start;
+    TimePoint seal;
+    TimePoint pages;
+    TimePoint manifests;
+  } times_;
   std::optional<Flush> flush_;
 };
 

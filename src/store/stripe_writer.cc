@@ -1,5 +1,7 @@
 #include "store/stripe_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -22,6 +24,8 @@ constexpr double kMaxCapacityFactor = 2;
 constexpr uint64_t kLongFlushStripeCount = 16;
 /// The nodes start the flush of a cut within about this time of each other.
 constexpr Duration kFlushStartSpread = 20ms;
+
+constexpr Duration kMinLoggedFlushDuration = 1s;
 
 constexpr Duration kMinStragglerDelay = 300ms;
 /// An abandoned stripe is garbage until the next stop point, so nearly full disks wait longer for a straggler.
@@ -87,12 +91,22 @@ void StripeWriter::set_epoch(Epoch epoch) {
 void StripeWriter::set_pending_page_count(uint64_t page_count) {
   const bool was_idle = window_.get_pending_bytes() == 0;
   window_.set_pending_bytes(page_count * kPageSize);
+  if (trace_ && (was_idle || window_.get_pending_bytes() == 0)) {
+    if (trace_->get_stripe_count() >= kLongFlushStripeCount && trace_->get_duration() >= kMinLoggedFlushDuration) {
+      spdlog::info("{}", trace_->format_summary(window_.get_stall_time()));
+    }
+    trace_.reset();
+  }
   // The first stripes may be acknowledged only after the disks have served a window of every other writer.
   if (was_idle && page_count >= kLongFlushStripeCount * get_stripe_capacity()) {
     sleep_for(clock_, kFlushStartSpread).then(guard([this](const Result<>& /*result*/) {
       ping_own_holders().detach();
     }));
   }
+}
+
+FlushTrace& StripeWriter::get_trace() {
+  return trace_ ? *trace_ : trace_.emplace(clock_.now(), window_.get_stall_time());
 }
 
 Future<> StripeWriter::ping_own_holders() {
@@ -126,15 +140,19 @@ uint32_t StripeWriter::get_stripe_capacity() const {
 Future<wire::Location> StripeWriter::write_pages(Buffer pages) {
   const uint64_t page_count = count_stripe_pages(pages);
   if (!is_compression_enabled_) {
+    get_trace().add_page_bytes(pages.size());
     co_return co_await write_page_blocks(std::move(pages));
   }
   const uint64_t full_size = get_full_stripe_size();
   const uint64_t expected_size = page_count * full_size / get_stripe_capacity();
   const StripeCompressor::Path path{get_drain_rate(), window_.get_in_flight_bytes(), !storage_.is_flush_urgent()};
   window_.add_reservation(expected_size, full_size);
+  const TimePoint start = clock_.now();
   const std::optional<Buffer> blocks = co_await compressor_.compress_pages(pages, path);
+  get_trace().add_compression_time(clock_.now() - start);
   window_.remove_reservation(expected_size);
   if (!blocks) {
+    get_trace().add_page_bytes(pages.size());
     co_return co_await write_page_blocks(std::move(pages));
   }
   pages = Buffer();
@@ -149,6 +167,7 @@ Future<std::optional<Buffer>> StripeWriter::compress_pages(Buffer pages, std::sh
 }
 
 Future<wire::Location> StripeWriter::write_compressed_pages(Buffer blocks, uint64_t page_count) {
+  get_trace().add_page_bytes(page_count * kPageSize);
   if (blocks.empty()) {
     count_probe<"store.zero_stripe">();
     co_return wire::Location();
@@ -175,6 +194,7 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
     const auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
     if (completion) {
       selector_.record_disk_latency(completion->disk_latency);
+      get_trace().add_stripe(clock_.now(), *completion, window_.get_in_flight_bytes());
       window_.complete_stripe(*completion);
       window_.set_competitors(selector_.get_competitors());
       stripe_latency_ = std::max(completion->latency, stripe_latency_ - stripe_latency_ / 8);
@@ -229,6 +249,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
   std::vector<Blocks> fragments = co_await compute_.run_if_large<std::vector<Blocks>>(pages.size(), std::move(encode));
   selector_.remove_load(relay.value_or(client_.get_self()), target);
   const TimePoint send_time = clock_.now();
+  get_trace().add_encoding_time(send_time - start);
   if (relay) {
     request.message.checksums = list_checksums(fragments);
   }
@@ -237,6 +258,7 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
             : scatter_stripe(client_, generation_, request.message, std::move(fragments));
   const auto report = co_await pending.as_result();
   if (!report) {
+    get_trace().add_attempt(relay.value_or(client_.get_self()), clock_.now() - start, relay.has_value(), false);
     co_return report.error();
   }
   WriteWindow::Completion completion{pages.size(), clock_.now() - start};
@@ -251,6 +273,10 @@ Future<WriteWindow::Completion> StripeWriter::attempt_write(wire::Location strip
     } else if (target.find_fragment_index(outcome.holder())) {
       selector_.record_failure(outcome);
     }
+  }
+  if (!report->outcomes.empty()) {
+    get_trace().add_attempt(report->outcomes.back().holder(), completion.latency, relay.has_value(),
+                            unsynced_holders.empty());
   }
   if (!unsynced_holders.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "node {} did not sync its fragment", unsynced_holders.front());

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "store/flush_trace.h"
 #include "store/holder_selector.h"
 #include "store/link_prober.h"
 #include "store/store.h"
@@ -57,6 +58,8 @@ class StripeWriter : public AsyncScope {
   Future<wire::Location> write_page_blocks(Buffer blocks);
   /// Asks each holder of the own set for its status.
   Future<> ping_own_holders();
+  /// Begins the trace if there is none.
+  FlushTrace& get_trace();
   bool is_holder() const;
   double get_disk_rate() const;
   /// 0 until a probe has succeeded.
@@ -88,6 +91,7 @@ class StripeWriter : public AsyncScope {
   WriteWindow window_;
   LinkProber prober_;
   StripeCompressor compressor_;
+  std::optional<FlushTrace> trace_;
   Function<void(const wire::Location&, Buffer)> on_written_ = [](const wire::Location&, const Buffer&) {};
   bool is_compression_enabled_ = true;
   /// The best result of any probe, and that of the probe that all nodes ran at once.

@@ -67,7 +67,9 @@ uint64_t WriteWindow::get_size() const {
 
 Future<> WriteWindow::wait_for_capacity() {
   while (in_flight_bytes_ + reserved_bytes_ >= std::max<uint64_t>(1, get_size())) {
+    const TimePoint start = clock_.now();
     co_await capacity_.wait();
+    stall_time_ += clock_.now() - start;
   }
   co_return Ok{};
 }

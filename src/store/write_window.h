@@ -46,6 +46,8 @@ class WriteWindow : public AsyncScope {
   void set_competitors(const Competitors& competitors);
 
   Future<> wait_for_capacity();
+  /// The total time that `wait_for_capacity` has waited.
+  Duration get_stall_time() const { return stall_time_; }
   /// `stripe_size` is the size of a full stripe at present.
   void add_stripe(uint64_t byte_count, uint64_t stripe_size);
   /// Occupies the window for a stripe that is being compressed. That is not in flight, and measures no rate.
@@ -109,6 +111,7 @@ class WriteWindow : public AsyncScope {
   TimePoint reset_time_;
   TimePoint last_completion_time_;
   Condition capacity_;
+  Duration stall_time_{};
   std::optional<Sample> sample_;
   Throughput throughput_;
   BusyPeriod busy_period_;

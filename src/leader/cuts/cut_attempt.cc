@@ -27,6 +27,8 @@ constexpr Duration kHoldPollPeriod = 250ms;
 /// The nodes flush from their capture on, so the request for the result may wait this long behind their resumption.
 constexpr Duration kMaxResumeTime = 50ms;
 
+constexpr Duration kMinLoggedCutDuration = 1s;
+
 }  // namespace
 
 bool discard_if_preempted(std::shared_ptr<CutAttempt>& owner, const std::weak_ptr<CutAttempt>& attempt) {
@@ -69,6 +71,8 @@ void CutAttempt::preempt() {
 
 void CutAttempt::begin_phase(std::string_view phase) {
   phase_ = phase;
+  timeline_ += fmt::format("{}{} at {:.2f}", timeline_.empty() ? "" : ", ", phase,
+                           to_seconds(context_.clock.now() - start_time_));
   spdlog::debug("the cut is {}", phase);
 }
 
@@ -209,6 +213,9 @@ Future<wire::CutReplyT> CutAttempt::run_phases(wire::CutKind kind, std::optional
     cut.omitted_groups = omitted_groups_;
   }
   co_await commit(std::move(cut));
+  const Duration duration = context_.clock.now() - start_time_;
+  spdlog::log(duration >= kMinLoggedCutDuration ? spdlog::level::info : spdlog::level::debug,
+              "the phases of cut {} took {:.2f} s: {}", *cut_, to_seconds(duration), timeline_);
   wire::CutReplyT reply = describe_last_cut(context_.get_record());
   reply.flushed_bytes = flushed_bytes_;
   co_return std::move(reply);

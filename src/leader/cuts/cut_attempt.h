@@ -127,6 +127,9 @@ class CutAttempt : public AsyncScope {
   PageCounts flushed_counts_;
   std::optional<TimePoint> early_flush_time_;
   std::string_view phase_;
+  const TimePoint start_time_ = context_.clock.now();
+  /// Each phase so far, with the time from `start_time_` to its beginning.
+  std::string timeline_;
   OperationPriority priority_ = OperationPriority::kRoutine;
   /// An image neither holds jobs nor ends the hold of a cut.
   bool is_image_ = false;
