@@ -41,11 +41,51 @@ def test_first_step_reads_the_records_of_earlier_steps(cluster, jobs):
     assert (jobs.directory / "log").read_bytes() == b"x" * step_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W914: one record cannot be told from a rewritten state")
 def test_first_step_reads_the_only_earlier_record(cluster, jobs):
     step = "if not calls: calls.append(1); log.write(b'second' if log.read() else b'first'); log.flush()"
     run_in_two_processes(cluster, jobs, f"{OPEN_FOR_UPDATE}; calls = []", step)
     assert (jobs.directory / "log").read_bytes() == b"firstsecond"
+
+
+def test_array_functions_read_and_extend_the_only_earlier_record(cluster, jobs):
+    step = "if not calls: calls.append(1); numpy.array([len(numpy.fromfile(log, int)) + 5]).tofile(log)"
+    run_in_two_processes(cluster, jobs, f"import numpy; {OPEN_FOR_UPDATE}; calls = []", step)
+    assert np.fromfile(jobs.directory / "log", int).tolist() == [5, 6]
+
+
+@pytest.mark.parametrize("statement", ["log.read(6)", "log.seek(6)"])
+def test_records_follow_a_header_that_the_start_has_passed(cluster, jobs, statement):
+    (jobs.directory / "log").write_bytes(b"header")
+    step_count = run_in_two_processes(cluster, jobs, f"{OPEN_FOR_UPDATE}; {statement}", "log.write(b'x'); log.flush()")
+    assert (jobs.directory / "log").read_bytes() == b"header" + b"x" * step_count
+
+
+def test_step_that_seeks_to_the_beginning_of_records_has_them_copied(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    step = "if exists('is_resumed') and not calls: calls.append(log.seek(0))\nlog.write(b'x'); log.flush()"
+    jobs.start_job("job", "--tasks=1", setup=f"{OPEN_FOR_UPDATE}; calls = []", step=step)
+    jobs.wait_for_progress("job")
+    cluster.run("pause", "job")
+    records = (jobs.directory / "log").read_bytes()
+    jobs.create_files("is_resumed", "job.done")
+    cluster.run("resume", "job")
+    assert cluster.run_json("wait", "job")["untruncated_files"] == [str(jobs.directory / "log")]
+    assert (jobs.directory / "log").read_bytes() == (jobs.directory / "log.floe-1").read_bytes() == records
+
+
+@pytest.mark.parametrize("source, ways", [
+    ("running_sum.cc", ["descriptor", "cloexec", "stream", "fstream"]),
+    ("running_sum.f90", ["stream", "sequential"]),
+])
+def test_each_step_in_its_own_process_reads_the_earlier_records(installation, cluster, tmp_path, source, ways):
+    program = installation.compile_program(Path(__file__).parent / "file_writers" / source)
+    cluster.create(1)
+    for way in ways:
+        options = [f"--name={way}", "--tasks=1", "--replace-processes"]
+        installation.run_job(cluster.directory, *options, "--", program, way, tmp_path / way)
+        records = np.fromfile(tmp_path / way, np.int32)
+        assert (records[1::3] if way == "sequential" else records).tolist() == [1, 2, 4, 8], way
+        assert cluster.get_job(way)["untruncated_files"] == []
 
 
 def test_close_releases_the_lock_of_a_continued_file(cluster, jobs):
@@ -81,17 +121,37 @@ def test_checkpoint_flushes_a_compressor_beside_a_sleeping_thread(cluster, jobs)
     assert cluster.run_json("checkpoint")["unsynced_files"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L917: the filter's open counts as a step's")
-def test_filter_that_opens_its_file_late_loses_no_line(installation, cluster, tmp_path):
-    (tmp_path / "model.py").write_text(
+def run_pipeline_with_replacements(installation, cluster, directory, script):
+    """`script` runs the model as "$0" "$1". Each of its three steps prints its index, in a process of its own."""
+    (directory / "model.py").write_text(
         "import floe\n"
         "def run_step(task):\n"
         "    print(task.step_index, flush=True)\n"
         "    return floe.Step.DONE if task.step_index == 2 else floe.Step.NEXT\n"
         "floe.connect().run_task(run_step)\n"
     )
-    script = '"$0" "$1" | { read -r line; exec >"$2"; echo "$line"; cat; }'
-    command = ["bash", "-c", script, installation.python, tmp_path / "model.py", tmp_path / "log"]
+    command = ["bash", "-c", script, installation.python, directory / "model.py", directory / "log"]
     cluster.create(1)
     installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--replace-processes", "--", *command)
-    assert (tmp_path / "log").read_text().split() == ["0", "1", "2"]
+    return (directory / "log").read_text().split()
+
+
+@pytest.mark.parametrize("script", [
+    '"$0" "$1" | { read -r line; exec >"$2"; echo "$line"; cat; }',
+    '{ "$0" "$1"; true; } | { read -r line; exec >"$2"; echo "$line"; cat; }',
+    '"$0" "$1" | cat | { read -r line; { echo "$line"; cat; } | tee "$2"; }',
+    '"$0" "$1" | tee "$2"',
+])
+def test_filter_that_opens_its_file_late_loses_no_line(installation, cluster, tmp_path, script):
+    assert run_pipeline_with_replacements(installation, cluster, tmp_path, script) == ["0", "1", "2"]
+    assert cluster.get_job("job")["untruncated_files"] == []
+
+
+def test_filter_that_replaces_its_file_for_each_line_keeps_only_the_last(installation, cluster, tmp_path):
+    script = '"$0" "$1" | while read -r line; do echo "$line" >"$2"; done'
+    assert run_pipeline_with_replacements(installation, cluster, tmp_path, script) == ["2"]
+
+
+def test_replacement_continues_a_file_whose_first_write_was_that_of_the_exit(installation, cluster, tmp_path):
+    script = 'exec 3>"$2"; line=$("$0" "$1"); echo "$line" >&3'
+    assert run_pipeline_with_replacements(installation, cluster, tmp_path, script) == ["0", "1", "2"]

@@ -292,14 +292,4 @@ void FileFlusher::resume_files() {
   }
 }
 
-void seek_continued_files() {
-  for (const auto& [path, file] : list_regular_files("/proc/self")) {
-    for (const int descriptor : file.descriptors) {
-      if (const long offset = ::syscall(SYS_ftruncate, descriptor, ipc::kContinuationQueryLength); offset > 0) {
-        seek_fortran_unit(descriptor, offset);
-      }
-    }
-  }
-}
-
 }  // namespace floe

@@ -80,8 +80,4 @@ class FileFlusher {
 /// The one that the bindings configure.
 FileFlusher& get_file_flusher();
 
-/// Moves each Fortran unit whose file the node continues to the end of that file. Call it before the first step, once
-/// the units are flushed.
-void seek_continued_files();
-
 }  // namespace floe

@@ -8,10 +8,13 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "client/interception/file_kinds.h"
+#include "client/interception/import_table.h"
 #include "client/interception/loaded_libraries.h"
 
 namespace floe {
@@ -115,6 +118,66 @@ bool flush_unit(const FortranRuntime& runtime, const FortranUnit& unit) {
   return status == 0;
 }
 
+/// The beginning of the parameter block of a READ statement.
+struct FortranRead {
+  static constexpr int32_t kHasPosition = 1 << 17;
+
+  int32_t flags;
+  int32_t unit;
+  std::array<void*, 18> unused_fields;
+  int64_t position;
+};
+
+struct MovedUnit {
+  int64_t previous_offset = 0;
+  int64_t offset = 0;
+  /// The Fortran module has moved it with POS=, whose value a stream unit counts apart from the offset.
+  bool has_position = false;
+  std::atomic<bool> has_read = false;
+};
+
+/// The units of the shared libgfortran that `seek_fortran_unit` has moved.
+struct MovedUnits {
+  static constexpr const char* kLibraryName = "libgfortran.so.5";
+
+  std::map<int32_t, MovedUnit> unit_by_number;
+  decltype(&run_fortran_seek) seek = nullptr;
+  void (*tell)(int32_t* unit, int64_t* offset) = nullptr;
+  void (*begin_read)(FortranRead* statement) = nullptr;
+
+  MovedUnits() {
+    if (void* const library = ::dlopen(kLibraryName, RTLD_LAZY | RTLD_NOLOAD);
+        library != nullptr && find_function(library, "_gfortran_ftell_i8_sub", tell) &&
+        find_function(library, "_gfortran_st_read", begin_read)) {
+      find_function(library, "_gfortran_fseek_sub", seek);
+    }
+  }
+};
+
+MovedUnits& get_moved_units() {
+  static auto* const units = new MovedUnits();  // Never destroyed: an exit handler may read.
+  return *units;
+}
+
+/// Replaces the first call of a READ statement.
+void begin_fortran_read(FortranRead* statement) {
+  MovedUnits& units = get_moved_units();
+  if (const auto found = units.unit_by_number.find(statement->unit);
+      found != units.unit_by_number.end() && !found->second.has_read.exchange(true)) {
+    MovedUnit& moved = found->second;
+    int64_t offset = 0;
+    units.tell(&statement->unit, &offset);
+    const bool must_return = offset == moved.offset && (statement->flags & FortranRead::kHasPosition) == 0;
+    if (must_return && moved.has_position) {
+      statement->flags |= FortranRead::kHasPosition;
+      statement->position = moved.previous_offset + 1;
+    } else if (int32_t origin = SEEK_SET; must_return) {
+      units.seek(&statement->unit, &moved.previous_offset, &origin, nullptr);
+    }
+  }
+  units.begin_read(statement);
+}
+
 }  // namespace
 
 bool has_fortran_runtime() { return !list_runtimes().empty(); }
@@ -140,16 +203,31 @@ void flush_fortran_output() {
   }
 }
 
-void seek_fortran_unit(int descriptor, int64_t offset) {
+bool seek_fortran_unit(int descriptor, int64_t offset) {
   for (const FortranRuntime& runtime : list_runtimes()) {
     if (std::optional<FortranUnit> unit = find_unit(runtime, descriptor)) {
       if (int32_t origin = SEEK_SET; runtime.seek != nullptr && flush_unit(runtime, *unit)) {
+        if (MovedUnits& units = get_moved_units(); units.seek == runtime.seek) {
+          MovedUnit& moved = units.unit_by_number[unit->number];
+          units.tell(&unit->number, &moved.offset);
+          moved.has_position = std::exchange(moved.offset, offset) == offset;
+          moved.previous_offset = ::lseek(descriptor, 0, SEEK_CUR);
+        }
         runtime.seek(&unit->number, &offset, &origin, nullptr);
       }
-      return;
+      return true;
     }
   }
-  ::lseek(descriptor, offset, SEEK_SET);
+  return false;
+}
+
+void redirect_fortran_reads() {
+  if (!get_moved_units().unit_by_number.empty()) {
+    // After a failure, a READ finds the end of the file, and reports that to the program.
+    std::ignore =
+        redirect_imports(std::array{Redirection("_gfortran_st_read", &begin_fortran_read)},
+                         [](std::string_view names) { return names.find(MovedUnits::kLibraryName) != names.npos; });
+  }
 }
 
 }  // namespace floe

@@ -13,8 +13,11 @@ bool flush_fortran_unit(int descriptor);
 /// Writes the complete records of the units of stdout, of stderr and of the regular files that are open for writing.
 void flush_fortran_output();
 
-/// Sets the position of the unit of `descriptor`, or that of `descriptor` if it has no unit. Does nothing if the
-/// runtime is linked statically without FSEEK.
-void seek_fortran_unit(int descriptor, int64_t offset);
+/// Returns whether `descriptor` has a unit, and moves that to `offset` unless the runtime is linked statically without
+/// FSEEK. For one thread, before `redirect_fortran_reads`.
+bool seek_fortran_unit(int descriptor, int64_t offset);
+
+/// Makes each such unit return to its previous position if the program's next use of it is a READ.
+void redirect_fortran_reads();
 
 }  // namespace floe

@@ -20,4 +20,7 @@ struct DrainedFilters {
 /// input. Neither program has a buffer.
 DrainedFilters drain_tee_filters(Duration timeout);
 
+/// Waits up to `timeout` until every filter of that output has read its input and sleeps, and so has opened its files.
+void wait_for_idle_filters(Duration timeout);
+
 }  // namespace floe

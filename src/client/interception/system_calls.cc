@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "client/files/closing_writes.h"
+#include "client/files/continued_files.h"
 #include "client/interception/asynchronous_io.h"
 #include "client/interception/futex_waiters.h"
 #include "client/interception/import_table.h"
@@ -122,6 +123,14 @@ long forward_creat(long path, long mode) {
   return forward_in_working_directory<SYS_openat, true>(path, O_CREAT | O_WRONLY | O_TRUNC, mode);
 }
 
+long forward_lseek(int descriptor, long offset, int origin) {
+  const long result = run_library_call({SYS_lseek, {descriptor, offset, origin}});
+  if (origin == SEEK_SET && result >= 0) {
+    report_first_seek(descriptor);
+  }
+  return result;
+}
+
 long forward_faccessat(long directory, long path, long mode, int flags) {
   return run_library_call({flags == 0 ? SYS_faccessat : SYS_faccessat2, {directory, path, mode, flags}});
 }
@@ -197,6 +206,7 @@ Result<> redirect_io_functions() {
       {"__read_nocancel", &forward_call<SYS_read, false>},
       {"__write_nocancel", &forward_call<SYS_write, false>},
       {"ftruncate", &forward_call<SYS_ftruncate, false>},
+      {"lseek", &forward_lseek},
       {"pread", &forward_call<SYS_pread64>},
       {"pwrite", &forward_call<SYS_pwrite64>},
       {"readv", &forward_call<SYS_readv>},

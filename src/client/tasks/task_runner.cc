@@ -12,9 +12,11 @@
 #include <iostream>
 
 #include "base/system_error.h"
+#include "client/files/continued_files.h"
 #include "client/files/cpp_streams.h"
 #include "client/files/file_buffers.h"
 #include "client/files/netcdf_datasets.h"
+#include "client/files/tee_filters.h"
 #include "client/space/space_mapping.h"
 #include "client/tasks/channel_setup.h"
 #include "ipc/mapped_memory.h"
@@ -36,6 +38,8 @@ constexpr Duration kMaxChannelPollInterval = 5ms;
 /// compressed chunk after each short step took 80 times as long as the steps (journal/bugs/H142).
 constexpr int kFlushTimeDivisor = 20;
 constexpr Duration kMaxFlushBurst = 1s;
+/// The node learns which files a filter of the output keeps open only while this process lives.
+constexpr Duration kIdleFilterTimeout = 2s;
 
 /// With empty buffers this makes no system call.
 void flush_standard_streams() {
@@ -97,6 +101,7 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
                                   .has_cut_callback = program_.cut_callback != nullptr};
   FLOE_RETURN_IF_ERROR(flush_c_streams());  // The node recognizes a repeated header only before the first step.
   for (flush_standard_streams();; request.is_rejoining = true) {
+    wait_for_idle_filters(kIdleFilterTimeout);
     // A cut may come before the reply.
     FLOE_RETURN_IF_ERROR(flush_files(request.is_rejoining ? FlushOccasion::kCut : FlushOccasion::kStepBoundary,
                                      reported_files_ != FlushedFiles() || has_open_datasets()));
@@ -117,6 +122,7 @@ Result<bool> TaskRunner::run_task(floe_task task, uint64_t token, Program progra
     const Result<bool> is_done = run_steps();
     FLOE_RETURN_IF_ERROR(is_done);
     if (*is_done) {
+      wait_for_idle_filters(kIdleFilterTimeout);
       close_files_at_exit();
       return true;
     }

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/groups.h"
+#include "base/hash.h"
 #include "base/probe.h"
 #include "jobs/record/job_record.h"
 #include "wire/task_protocol.h"
@@ -147,6 +148,9 @@ void LocalTask::report_file_events() {
                           is_in_start ? wire::TaskEventKind::kStartCallRefused : wire::TaskEventKind::kStepCallRefused,
                           event.path);
       continue;
+    }
+    if (event.kind == FileEventKind::kContinuable) {
+      continued_files_.insert(hash_bytes(event.path));
     }
     const int kind = static_cast<int>(wire::TaskEventKind::kFileOpened) + static_cast<int>(event.kind);
     reports_.push_new_event(index_, static_cast<wire::TaskEventKind>(kind), event.path);
@@ -384,6 +388,9 @@ Future<wire::JoinGroupReplyT> LocalTask::handle_join_request(ClientId client, wi
     report_file_events();
   }
   if (stage_ == Stage::kRetired) {
+    if (process_) {
+      process_->list_open_files({});  // It reports the files that a filter has opened since the retirement.
+    }
     return stop_process();
   }
   if (stage_ != (request.is_rejoining ? Stage::kStepping : Stage::kStarting) || join_ ||

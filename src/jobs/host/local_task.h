@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "env/task_launcher.h"
 #include "jobs/host/report_queue.h"
@@ -48,6 +49,8 @@ class LocalTask {
   bool is_stepping() const { return stage_ == Stage::kStepping; }
   /// Reports the output and the FileEvents so far.
   void drain_output();
+  /// The `hash_bytes` of the path of each kContinuable event that it has reported.
+  const std::set<uint64_t>& get_continued_files() const { return continued_files_; }
   /// Also ends the withholding of a continued rank's output.
   void set_file_version(FileVersion version);
   /// Empty unless the task has begun its steps and may run another. `will_end_process`: the caller ends the process
@@ -151,6 +154,7 @@ class LocalTask {
   std::optional<TimePoint> flush_deadline_;
   uint32_t timeout_count_ = 0;
   bool has_reported_dataset_ = false;
+  std::set<uint64_t> continued_files_;
   /// Where a NetCDF dataset that has no descriptor is assumed to be.
   std::string working_directory_;
   /// The files that a retired process may not have closed yet.

@@ -286,6 +286,12 @@ void TaskGroup::launch_tasks() {
 }
 
 void TaskGroup::handle_task_exit(uint32_t task_index) {
+  // A replacement on this node gets the keys of its assignment, which precedes the exit.
+  if (const auto retired = retired_tasks_.find(task_index); retired != retired_tasks_.end()) {
+    std::vector<uint64_t> hashes;
+    std::ranges::set_union(files_.continued_files, retired->second->get_continued_files(), std::back_inserter(hashes));
+    set_continued_files(std::move(hashes));
+  }
   const bool was_assigned = retired_tasks_.erase(task_index) == 0;
   if (was_assigned) {
     tasks_.erase(task_index);

@@ -20,14 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Returns `process_ids` and their descendants.
-std::vector<pid_t> list_process_trees(std::vector<pid_t> process_ids) {
-  for (size_t index = 0; index < process_ids.size(); ++index) {
-    ipc::visit_children(process_ids[index], [&](pid_t child_id) { process_ids.push_back(child_id); });
-  }
-  return process_ids;
-}
-
 void add_writable_files(pid_t process_id, std::map<std::string, std::string>& link_by_path) {
   std::error_code error;
   for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error), end; !error && entry != end;
@@ -104,6 +96,13 @@ std::map<std::string, Error> run_plan(const SyncPlan& plan) {
 }
 
 }  // namespace
+
+std::vector<pid_t> list_process_trees(std::vector<pid_t> process_ids) {
+  for (size_t index = 0; index < process_ids.size(); ++index) {
+    ipc::visit_children(process_ids[index], [&](pid_t child_id) { process_ids.push_back(child_id); });
+  }
+  return process_ids;
+}
 
 std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids) {
   std::map<std::string, std::string> link_by_path;

@@ -37,6 +37,9 @@ using SyncPlans = std::map<std::string, SyncPlan>;
 Result<SyncPlans> plan_syncs(const std::vector<pid_t>& process_ids, std::set<std::string> used_directories,
                              const std::vector<std::string>& written_paths = {});
 
+/// Returns `process_ids` and their descendants.
+std::vector<pid_t> list_process_trees(std::vector<pid_t> process_ids);
+
 /// Returns the files that `process_ids` and their descendants have open for writing, as in SyncPlan::link_by_path.
 std::map<std::string, std::string> list_writable_files(const std::vector<pid_t>& process_ids);
 

@@ -399,8 +399,13 @@ void FileCallHandler::apply_truncation(const RestartTracker::Outcome& outcome, O
 
 Result<CallResult> FileCallHandler::handle_resize(const FileCall& call, ObservedFile file) {
   if (call.size > INT64_MAX) {
-    const bool is_query = static_cast<long>(call.size) == ipc::kContinuationQueryLength;
-    return is_query ? CallResult{.value = restart_tracker_.position_stream(file)} : CallResult();
+    const auto length = static_cast<long>(call.size);
+    if (length == ipc::kSeekNoticeLength) {
+      restart_tracker_.note_seek(file);
+    } else if (length == ipc::kContinuationQueryLength || length == ipc::kPlainDescriptorNoticeLength) {
+      return CallResult{.value = restart_tracker_.position_stream(file, length == ipc::kPlainDescriptorNoticeLength)};
+    }
+    return CallResult();
   }
   state_.has_own_files = true;
   const Result<RestartTracker::Outcome> outcome = restart_tracker_.handle_resize(call, file);

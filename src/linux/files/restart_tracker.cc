@@ -6,6 +6,7 @@
 
 #include <cstdio>
 
+#include "linux/disk/file_system_sync.h"
 #include "linux/files/call_changes.h"
 #include "linux/files/caller_path.h"
 
@@ -18,6 +19,18 @@ using Verdict = StreamContinuation::Verdict;
 constexpr size_t kMaxDeletedPathCount = 16384;
 /// A write at offset 0 may only update the header of a large file, so at first only this many bytes are preserved.
 constexpr uint64_t kMaxHeaderSize = 1 << 20;
+
+/// Whether the thread's stdin is a pipe that is the stdout or stderr of a process in the tree of `root_id`.
+bool is_output_filter(pid_t thread_id, pid_t root_id) {
+  const auto read_target = [](pid_t process_id, int descriptor) {
+    std::error_code error;
+    return fs::read_symlink(fmt::format("/proc/{}/fd/{}", process_id, descriptor), error).native();
+  };
+  const std::string input = read_target(thread_id, STDIN_FILENO);
+  return input.starts_with("pipe:") && std::ranges::any_of(list_process_trees({root_id}), [&](pid_t process_id) {
+           return read_target(process_id, STDOUT_FILENO) == input || read_target(process_id, STDERR_FILENO) == input;
+         });
+}
 
 }  // namespace
 
@@ -60,9 +73,14 @@ Result<> RestartTracker::keep_earlier_bytes(const ObservedFile& file, const Pres
   return Ok{};
 }
 
+bool RestartTracker::is_late_filter_open(const FileCall& call, const ObservedFile& file) const {
+  return was_continuable(file.path) && !initial_files_.contains(file.path) && !step_outputs_.has_changed(file.path) &&
+         is_output_filter(call.thread_id, state_.process_id);
+}
+
 Result<FileDescriptor> RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
   streams_.release_closed_descriptors();
-  if (!state_.has_started) {
+  if (!state_.has_started || is_late_filter_open(call, file)) {
     return handle_initial_open(call, file);
   }
   FLOE_RETURN_IF_ERROR(handle_step_open(call, file));
@@ -192,7 +210,7 @@ void RestartTracker::note_write(const FileCall& call, const ObservedFile& file, 
   // No call shows the stores to a mapping.
   if (initial != initial_files_.end() && (state_.has_started || call.kind == FileCall::Kind::kMap)) {
     step_outputs_.report_extension(file.path);
-    streams_.note_step_write(call, file, offset);
+    streams_.note_step_write(call, file, offset, initial->second.is_truncated);
     if (initial->second.is_truncated && state_.has_started && offset >= file.size &&
         !std::exchange(initial->second.is_reported, true)) {
       state_.add_event(FileEventKind::kContinuable, file.path);

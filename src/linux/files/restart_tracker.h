@@ -43,7 +43,10 @@ class RestartTracker {
   Result<> handle_rename(const FileCall& call, const ObservedFile& source, const ObservedFile& target);
 
   /// As in StreamContinuation.
-  uint64_t position_stream(const ObservedFile& file) { return streams_.position_stream(file); }
+  uint64_t position_stream(const ObservedFile& file, bool is_plain_descriptor) {
+    return streams_.position_stream(file, is_plain_descriptor);
+  }
+  void note_seek(const ObservedFile& file) { streams_.note_seek(file); }
 
  private:
   /// A file that the task opened for writing before its first step.
@@ -54,6 +57,8 @@ class RestartTracker {
     bool has_lost_records = false;
   };
 
+  /// Whether a filter of the task's output opens, for the first time, a file that an earlier one has kept open.
+  bool is_late_filter_open(const FileCall& call, const ObservedFile& file) const;
   Result<FileDescriptor> handle_initial_open(const FileCall& call, const ObservedFile& file);
   Result<> handle_step_open(const FileCall& call, const ObservedFile& file);
   /// Call it before a step empties or replaces the file.

@@ -23,6 +23,11 @@ std::string read_file_bytes(const std::string& path, uint64_t offset, uint64_t s
   return bytes ? *std::move(bytes) : "";
 }
 
+/// The file key which says that the start has not truncated the file, and that the steps' records begin at `offset`.
+std::string make_offset_key(const std::string& path, uint64_t offset) {
+  return fmt::format("offset {}:{}", offset, path);
+}
+
 bool is_text(std::string_view bytes) { return !bytes.empty() && bytes.find('\0') == bytes.npos; }
 
 std::string read_first_written_bytes(const FileCall& call) {
@@ -67,6 +72,10 @@ bool may_be_fortran_open(const FileCall& call) {
 
 bool StreamContinuation::was_stream(const std::string& path) const {
   return has_file_key(observation_, kStreamKeyPrefix + path) && !has_file_key(observation_, kIrregularKeyPrefix + path);
+}
+
+bool StreamContinuation::is_first_record_offset(const std::string& path, const Stream& stream, uint64_t offset) const {
+  return offset == stream.repeated_size || has_file_key(observation_, make_offset_key(path, offset));
 }
 
 FileDescriptor StreamContinuation::handle_initial_open(const FileCall& call, const ObservedFile& file) {
@@ -120,9 +129,10 @@ StreamContinuation::Verdict StreamContinuation::handle_write(const FileCall& cal
   const DescriptorState state = read_descriptor_state(fmt::format("/proc/{}/fd/{}", call.thread_id, call.descriptor));
   const bool is_append = call.kind == FileCall::Kind::kWrite && ((state.flags | call.flags) & O_APPEND) != 0;
   const uint64_t offset = is_append ? file.size : call.offset.value_or(state.position);
-  const bool is_behind = !call.offset && !is_append && stream.descriptor && offset == stream.repeated_size &&
-                         std::cmp_equal(::lseek(stream.descriptor.get(), 0, SEEK_CUR), offset) &&
-                         offset < stream.earlier_size;
+  const bool is_behind =
+      !call.offset && !is_append && stream.descriptor &&
+      (state_.has_started ? is_first_record_offset(file.path, stream, offset) : offset == stream.repeated_size) &&
+      std::cmp_equal(::lseek(stream.descriptor.get(), 0, SEEK_CUR), offset) && offset < stream.earlier_size;
   if (!state_.has_started && (is_behind || (is_append && stream.is_truncation_skipped && !stream.is_at_end))) {
     return handle_initial_write(call, file, stream, is_append);
   }
@@ -182,20 +192,19 @@ StreamContinuation::Verdict StreamContinuation::handle_resize(const FileCall& ca
   return state_.has_started && call.size >= stream.earlier_size ? Verdict::kHarmless : Verdict::kDestructive;
 }
 
-uint64_t StreamContinuation::position_stream(const ObservedFile& file) {
+uint64_t StreamContinuation::position_stream(const ObservedFile& file, bool is_plain_descriptor) {
   const auto found = streams_.find(file.path);
   if (found == streams_.end() || !found->second.descriptor) {
     return 0;
   }
   Stream& stream = found->second;
   const off_t position = ::lseek(stream.descriptor.get(), 0, SEEK_CUR);
-  const bool is_behind = std::cmp_equal(position, stream.repeated_size);
+  const bool is_behind = is_first_record_offset(file.path, stream, position);
+  stream.may_be_unit &= !is_plain_descriptor;
   if (stream.may_be_unit) {
     return stream.is_at_end ? std::max<off_t>(position, 0) : is_behind ? stream.earlier_size : 0;
   }
-  // After a single step, a write at the old position may also be that of a step which rewrites the file.
-  if (!stream.is_truncation_skipped && (::fcntl(stream.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDWR &&
-      has_file_key(observation_, kMultistepKeyPrefix + file.path)) {
+  if (!stream.is_truncation_skipped && (::fcntl(stream.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDWR) {
     return 0;
   }
   if (is_behind) {
@@ -204,6 +213,15 @@ uint64_t StreamContinuation::position_stream(const ObservedFile& file) {
   stream.is_positioned = is_behind;
   stream.descriptor.reset();
   return 0;
+}
+
+// After a single step, the file may hold a state that each step rewrites. After more, it holds records.
+void StreamContinuation::note_seek(const ObservedFile& file) {
+  if (const auto found = streams_.find(file.path);
+      found != streams_.end() && found->second.descriptor && !found->second.may_be_unit) {
+    found->second.is_positioned = !has_file_key(observation_, kMultistepKeyPrefix + file.path);
+    found->second.descriptor.reset();
+  }
 }
 
 bool StreamContinuation::is_positioned(const std::string& path) const {
@@ -230,7 +248,8 @@ std::optional<uint64_t> StreamContinuation::abandon_stream(const std::string& pa
              : std::nullopt;
 }
 
-void StreamContinuation::note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset) {
+void StreamContinuation::note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset,
+                                         bool is_truncated) {
   if (offset < file.size && call.size == kRecordMarkerSize && !call.offset &&
       has_mapping(fmt::format("/proc/{}", call.thread_id), "/libgfortran")) {
     return;
@@ -240,6 +259,9 @@ void StreamContinuation::note_step_write(const FileCall& call, const ObservedFil
   }
   if (reported_paths_.try_emplace(file.path, false).second) {
     state_.add_event(FileEventKind::kContinuable, kStreamKeyPrefix + file.path);
+    if (offset > 0 && !is_truncated && !was_stream(file.path)) {
+      state_.add_event(FileEventKind::kContinuable, make_offset_key(file.path, offset));
+    }
   }
   const std::optional<uint64_t> step = state_.read_step_index();
   if (auto& first_step = first_step_by_path_.try_emplace(file.path, step).first->second;

@@ -32,21 +32,25 @@ class StreamContinuation {
       : observation_(observation), state_(state) {}
 
   // Call each before the kernel runs the call.
-  /// For an open for writing by the start. Returns a descriptor if it replaces that call.
+  /// For an open for writing by the start, or for a filter's first. Returns a descriptor if it replaces that call.
   FileDescriptor handle_initial_open(const FileCall& call, const ObservedFile& file);
   void handle_step_open(const FileCall& call, const ObservedFile& file);
   /// It may move the position of the caller's descriptor.
   Verdict handle_write(const FileCall& call, const ObservedFile& file);
   Verdict handle_resize(const FileCall& call, const ObservedFile& file);
-  /// Reports whether the file is a stream, for later processes. It is one that the start has opened.
-  void note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
+  /// Reports whether the file is a stream, for later processes. It is one that the start has opened, and has truncated
+  /// if `is_truncated`.
+  void note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset, bool is_truncated);
   void note_irregular_change(const std::string& path);
 
   /// Call it when the process is about to begin its steps. Moves its descriptor to the end of the file, so that a step
   /// sees that position and can seek elsewhere. Returns the offset to which it must move a Fortran unit itself, or 0.
-  /// A descriptor through which the step may read earlier records moves at its first write instead.
-  uint64_t position_stream(const ObservedFile& file);
-  /// Whether `position_stream` has moved the descriptor, so that only a seek of the program leads to offset 0.
+  /// A descriptor through which the step may read earlier records moves at its first write instead, unless `note_seek`
+  /// precedes that. With `is_plain_descriptor`, the process has found that the descriptor has no unit.
+  uint64_t position_stream(const ObservedFile& file, bool is_plain_descriptor);
+  /// A step has moved the descriptor to an absolute offset.
+  void note_seek(const ObservedFile& file);
+  /// Whether a write at offset 0 is known to follow a seek, with which the program means to rewrite the file.
   bool is_positioned(const std::string& path) const;
   /// Closes its copies of the descriptors that the task has closed, since each would keep the task's `flock`.
   void release_closed_descriptors();
@@ -70,6 +74,8 @@ class StreamContinuation {
   };
 
   bool was_stream(const std::string& path) const;
+  /// Whether `offset` is where the start leaves the descriptor of a file that has no record yet.
+  bool is_first_record_offset(const std::string& path, const Stream& stream, uint64_t offset) const;
   Verdict handle_initial_write(const FileCall& call, const ObservedFile& file, Stream& stream, bool is_append);
   static void move_to_end(Stream& stream);
 
