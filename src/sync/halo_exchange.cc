@@ -3,6 +3,13 @@
 #include <fmt/format.h>
 
 namespace floe {
+namespace {
+
+/// Checking a transfer for overlaps takes about as long as copying this many bytes, so many small ones are copied.
+constexpr size_t kBytesPerCheckedTransfer = 1024;
+constexpr size_t kMinCheckedTransferCount = 64;
+
+}  // namespace
 
 HaloExchange::Peer& HaloExchange::add_named_peer(uint32_t index) {
   Peer& peer = peers_[index];
@@ -63,7 +70,32 @@ void HaloExchange::load_sends(Peer& peer) {
   if (peer.channel == nullptr && peer.index != task_index_) {
     peer.channel = channels_.find_channel({peer.index});
   }
-  while (peer.channel != nullptr && peer.sends.get_remaining_size() > 0) {
+  if (peer.channel != nullptr) {
+    write_sends(peer);
+    if (peer.sends.get_remaining_size() == 0 || can_defer_sends(peer)) {
+      return;
+    }
+  }
+  peer.backlog.resize(std::max(peer.backlog.size(), peer.sends.get_remaining_size()));
+  peer.unwritten_bytes = std::span(peer.backlog).first(peer.sends.pack(peer.backlog));
+}
+
+bool HaloExchange::can_defer_sends(const Peer& peer) const {
+  const std::span<const Transfer> sends = peer.sends.get_remaining_transfers();
+  const size_t max_count = kMinCheckedTransferCount + peer.sends.get_remaining_size() / kBytesPerCheckedTransfer;
+  std::vector<Transfer> receives;
+  for (const Peer* sender : named_peers_) {
+    const std::span<const Transfer> transfers = sender->receives.get_remaining_transfers();
+    if (sends.size() + receives.size() + transfers.size() > max_count) {
+      return false;
+    }
+    receives.insert(receives.end(), transfers.begin(), transfers.end());
+  }
+  return !may_overlap(sends, receives);
+}
+
+void HaloExchange::write_sends(Peer& peer) {
+  while (peer.sends.get_remaining_size() > 0) {
     const std::span<std::byte> space = peer.channel->get_write_span();
     if (space.empty()) {
       break;
@@ -72,8 +104,6 @@ void HaloExchange::load_sends(Peer& peer) {
     peer.channel->commit_write(peer.sends.pack(space.first(std::min(space.size(), ChannelSocket::kMaxPayloadSize))));
     peer.channel->flush();
   }
-  peer.backlog.resize(std::max(peer.backlog.size(), peer.sends.get_remaining_size()));
-  peer.unwritten_bytes = std::span(peer.backlog).first(peer.sends.pack(peer.backlog));
 }
 
 HaloExchange::Status HaloExchange::poll_call() {
@@ -120,7 +150,7 @@ bool HaloExchange::needs_match(const Peer& peer) const {
 bool HaloExchange::check_cycle() {
   const Peer* awaited_peer = nullptr;
   for (const Peer* peer : named_peers_) {
-    if (peer->unwritten_bytes.size() > peer->sent_header.send_size) {
+    if (peer->unwritten_bytes.size() + peer->sends.get_remaining_size() > peer->sent_header.send_size) {
       return true;  // Its header follows once the peer has read an earlier call.
     }
     if (needs_match(*peer) && (awaited_peer == nullptr || peer->index < awaited_peer->index)) {
@@ -150,7 +180,8 @@ HaloExchange::Status HaloExchange::poll_peer(Peer& peer) {
     peer.unwritten_bytes = peer.unwritten_bytes.subspan(size);
     channel.flush();
   }
-  const bool is_sent = channel.flush() && peer.unwritten_bytes.empty();
+  write_sends(peer);
+  const bool is_sent = channel.flush() && peer.unwritten_bytes.empty() && peer.sends.get_remaining_size() == 0;
   if (!read_headers(peer)) {
     return Status::kMismatch;
   }

@@ -13,9 +13,10 @@ namespace floe {
 
 /// The calls of floe_exchange by one task in one assignment. No call blocks.
 ///
-/// A call writes a CallHeader, and then its bytes, to each task that it names. It loads all that it sends before it
-/// stores anything, so its result is defined even if they overlap. It does not wait for the header of a task from which
-/// it receives nothing, but the step does: so no message is in transit once all tasks have ended a step or yielded.
+/// A call writes a CallHeader, and then its bytes, to each task that it names. It stores to no byte that it has yet to
+/// load, so its result is defined even if its sends and receives overlap. It does not wait for the header of a task
+/// from which it receives nothing, but the step does: so no message is in transit once all tasks have ended a step or
+/// yielded.
 class HaloExchange {
  public:
   enum class Status : uint8_t { kPending, kReady, kMismatch };
@@ -48,7 +49,7 @@ class HaloExchange {
     /// `sends` begins with `sent_header`.
     TransferCursor sends;
     TransferCursor receives;
-    /// Holds what did not fit in the ring, of which `unwritten_bytes` remain.
+    /// Holds what did not fit in the ring and may overlap a receive, of which `unwritten_bytes` remain.
     std::vector<std::byte> backlog;
     std::span<const std::byte> unwritten_bytes;
     /// This task's headers, for which the peer's have not been read.
@@ -63,6 +64,10 @@ class HaloExchange {
 
   Peer& add_named_peer(uint32_t index);
   void load_sends(Peer& peer);
+  /// Packs `peer.sends` into the ring until that is full.
+  static void write_sends(Peer& peer);
+  /// Whether the rest of `peer.sends` may stay in the caller's memory while the call stores its receives.
+  bool can_defer_sends(const Peer& peer) const;
   Status poll_peer(Peer& peer);
   /// Whether the present call cannot end before `peer` has begun another.
   bool needs_match(const Peer& peer) const;

@@ -28,7 +28,49 @@ void dispatch_pieces(std::byte* buffer, uintptr_t address, size_t size, size_t c
   }
 }
 
+struct AddressRange {
+  uintptr_t start = 0;
+  uintptr_t end = UINTPTR_MAX;
+};
+
+/// Returns the whole address space if the pieces wrap around it. `transfer` is not empty.
+AddressRange compute_address_range(const Transfer& transfer) {
+  const auto address = reinterpret_cast<uintptr_t>(transfer.address);
+  intptr_t distance = 0;
+  uintptr_t last_address = 0;
+  uintptr_t end = 0;
+  if (__builtin_mul_overflow(transfer.count - 1, static_cast<intptr_t>(transfer.stride), &distance) ||
+      __builtin_add_overflow(address, distance, &last_address) ||
+      __builtin_add_overflow(std::max(address, last_address), transfer.size, &end)) {
+    return {};
+  }
+  return {std::min(address, last_address), end};
+}
+
+std::vector<AddressRange> list_sorted_ranges(std::span<const Transfer> transfers) {
+  std::vector<AddressRange> ranges(transfers.size());
+  std::ranges::transform(transfers, ranges.begin(), compute_address_range);
+  std::ranges::sort(ranges, {}, &AddressRange::start);
+  return ranges;
+}
+
 }  // namespace
+
+bool may_overlap(std::span<const Transfer> first, std::span<const Transfer> second) {
+  const std::vector<AddressRange> first_ranges = list_sorted_ranges(first);
+  const std::vector<AddressRange> second_ranges = list_sorted_ranges(second);
+  for (auto left = first_ranges.begin(), right = second_ranges.begin();
+       left != first_ranges.end() && right != second_ranges.end();) {
+    if (left->end <= right->start) {
+      ++left;
+    } else if (right->end <= left->start) {
+      ++right;
+    } else {
+      return true;
+    }
+  }
+  return false;
+}
 
 void TransferCursor::clear() {
   transfers_.clear();

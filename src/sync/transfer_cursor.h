@@ -11,6 +11,10 @@ namespace floe {
 /// Addresses wrap around, so a `stride` may stand for a negative one.
 using Transfer = floe_transfer;
 
+/// Returns false only if no byte of `first` is also one of `second`. It compares the ranges from each transfer's lowest
+/// to its highest address, so interleaved pieces count as an overlap.
+bool may_overlap(std::span<const Transfer> first, std::span<const Transfer> second);
+
 /// Copies the pieces of a list of transfers, in order, from or to contiguous bytes.
 class TransferCursor {
  public:
@@ -19,6 +23,8 @@ class TransferCursor {
   /// The bytes of all transfers, and those that have not been copied.
   size_t get_size() const { return size_; }
   size_t get_remaining_size() const { return remaining_size_; }
+  /// Those with a byte that has not been copied.
+  std::span<const Transfer> get_remaining_transfers() const { return std::span(transfers_).subspan(transfer_index_); }
 
   // These copy as much as possible, and return the number of bytes.
   size_t pack(std::span<std::byte> destination);

@@ -65,6 +65,21 @@ def test_views_overlaps_and_one_way_calls(run_job):
     """)
 
 
+def test_large_sends_are_copied_only_if_a_receive_may_overlap_them(run_job):
+    run_job("""
+        rows = np.arange(4 * 2**21).reshape(4, -1) + task.index
+        expected = rows - task.index
+        task.exchange([(next, word), (previous, word)], [(previous, word), (next, word)])
+        resident_size = get_resident_size()
+        task.exchange([(next, rows[0]), (previous, rows[2])], [(previous, rows[1]), (next, rows[3])])
+        assert get_resident_size() - resident_size < rows[0].nbytes / 2
+        assert (rows[1] == expected[0] + previous).all() and (rows[3] == expected[2] + next).all()
+        # Each receive begins at the last words that are sent to the other peer.
+        task.exchange([(next, rows[0]), (previous, rows[2])], [(previous, rows[2, ::-1]), (next, rows[0, ::-1])])
+        assert (rows[2, ::-1] == expected[0] + previous).all() and (rows[0, ::-1] == expected[2] + next).all()
+    """, setup="get_resident_size = lambda: int(open('/proc/self/statm').read().split()[1]) * 4096")
+
+
 def test_invalid_transfers_are_refused_with_no_effect(run_job):
     result = run_job("""
         other = (task.index + 2) % task.count if task.count > 3 else task.count
