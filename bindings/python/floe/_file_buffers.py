@@ -11,13 +11,14 @@ import os
 import stat
 import sys
 import weakref
+from collections.abc import Iterable
 from typing import Any, Optional, cast
 
 _FILE_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _STANDARD_DESCRIPTORS = frozenset({1, 2})
 
-# The descriptor, device and inode.
-_OpenFile = tuple[int, int, int]
+# The device and inode of each descriptor.
+_OpenFiles = dict[int, tuple[int, int]]
 
 
 def _list_layers(file: Any) -> list[Any]:
@@ -26,18 +27,38 @@ def _list_layers(file: Any) -> list[Any]:
     return [file] if inner is file else [file, *_list_layers(inner)]
 
 
-def _list_output_inodes() -> set[tuple[int, int]]:
-    """Returns the devices and inodes of the process's stdout and stderr, which /dev/stdout and `os.dup` also reach."""
-    inodes = set()
-    for descriptor in _STANDARD_DESCRIPTORS:
-        with contextlib.suppress(OSError):
-            status = os.fstat(descriptor)
-            inodes.add((status.st_dev, status.st_ino))
-    return inodes
+def _read_statuses(descriptors: Iterable[int]) -> dict[int, os.stat_result]:
+    """Omits the descriptors that are not open."""
+    statuses = {}
+    for descriptor in descriptors:
+        try:
+            statuses[descriptor] = os.fstat(descriptor)
+        except OSError:
+            pass
+    return statuses
 
 
-def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
-    """Empty unless `file` writes to a regular file or to the output, and all its layers are open."""
+def _select_flushed_files(statuses: dict[int, os.stat_result]) -> _OpenFiles:
+    """Returns the regular files, and those of stdout and stderr, which /dev/stdout and `os.dup` also reach."""
+    outputs = [statuses[descriptor] for descriptor in _STANDARD_DESCRIPTORS if descriptor in statuses]
+    output_inodes = {(status.st_dev, status.st_ino) for status in outputs}
+    return {
+        descriptor: (status.st_dev, status.st_ino)
+        for descriptor, status in statuses.items()
+        if stat.S_ISREG(status.st_mode) or (status.st_dev, status.st_ino) in output_inodes
+    }
+
+
+def _is_writable(descriptor: int) -> bool:
+    try:
+        return fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+    except OSError:  # It has been closed since.
+        return False
+
+
+def _list_open_layers(file: Optional[io.IOBase], flushed_files: Optional[_OpenFiles] = None) -> list[Any]:
+    """Empty unless `file` writes to a regular file or to the output, and all its layers are open. `flushed_files` is
+    a recent result of `_select_flushed_files`, which saves the system calls."""
     try:
         if file is None or file.closed:
             return []
@@ -45,30 +66,19 @@ def _list_open_layers(file: Optional[io.IOBase]) -> list[Any]:
         raw = layers[-1]
         if not isinstance(raw, io.FileIO) or not raw.writable():
             return []
-        status = os.fstat(raw.fileno())
-        is_output = (status.st_dev, status.st_ino) in _list_output_inodes()
-        return layers if is_output or stat.S_ISREG(status.st_mode) else []
+        if flushed_files is None:
+            flushed_files = _select_flushed_files(_read_statuses([raw.fileno(), *_STANDARD_DESCRIPTORS]))
+        return layers if raw.fileno() in flushed_files else []
     except (ValueError, AttributeError, OSError):  # One of them is closed, detached or not initialized.
         return []
-
-
-def _list_writable_files() -> set[_OpenFile]:
-    files = set()
-    output_inodes = _list_output_inodes()
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
-        with contextlib.suppress(OSError):  # It has been closed since.
-            status = os.fstat(descriptor)
-            is_flushed = stat.S_ISREG(status.st_mode) or (status.st_dev, status.st_ino) in output_inodes
-            if is_flushed and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
-                files.add((descriptor, status.st_dev, status.st_ino))
-    return files
 
 
 class FileBuffers:
     """Python has no list of open files, so this searches all objects, but only when the open files have changed."""
 
     def __init__(self) -> None:
-        self._writable_files: set[_OpenFile] = set()
+        self._descriptors: list[int] = []
+        self._writable_files: _OpenFiles = {}
         self._files: list[weakref.ref[io.IOBase]] = []
         self._reference_counts: list[int] = []
         self._must_search = False
@@ -79,7 +89,7 @@ class FileBuffers:
         if event == "open" and self._writable_files and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
             with contextlib.suppress(OSError, TypeError, ValueError):
                 status = os.stat(arguments[0])
-                self._must_search |= any(file[1:] == (status.st_dev, status.st_ino) for file in self._writable_files)
+                self._must_search |= (status.st_dev, status.st_ino) in self._writable_files.values()
 
     def _search_objects(self) -> set[int]:
         """Updates `_files`, and returns their descriptors."""
@@ -102,12 +112,22 @@ class FileBuffers:
         files = [reference() for reference in self._files]
         return [sys.getrefcount(file) for file in files if not isinstance(file, io.TextIOWrapper)]
 
+    def _list_writable_files(self) -> _OpenFiles:
+        """From Linux 6.2 on, the size of /proc/self/fd is the number of descriptors, and before it is 0. If that many
+        known ones are open, the directory need not be listed, which waits for the node."""
+        statuses = _read_statuses(self._descriptors)
+        if not 0 < len(statuses) == os.stat("/proc/self/fd").st_size:
+            statuses = _read_statuses(map(int, os.listdir("/proc/self/fd")))
+        self._descriptors = list(statuses)
+        files = _select_flushed_files(statuses)
+        return {descriptor: inode for descriptor, inode in files.items() if _is_writable(descriptor)}
+
     def _update_files(self) -> None:
         self._must_search |= self._count_references() != self._reference_counts
-        writable_files = _list_writable_files()
-        new_descriptors = {file[0] for file in writable_files - self._writable_files}
+        writable_files = self._list_writable_files()
+        new_descriptors = {descriptor for descriptor, _ in writable_files.items() - self._writable_files.items()}
         self._writable_files = writable_files
-        are_all_open = all(_list_open_layers(reference()) for reference in self._files)
+        are_all_open = all(_list_open_layers(reference(), writable_files) for reference in self._files)
         if not new_descriptors and not self._must_search and are_all_open:
             return
         self._must_search = False
@@ -119,10 +139,10 @@ class FileBuffers:
             gc.freeze()
         self._reference_counts = self._count_references()
 
-    def _list_files(self) -> list[Any]:
+    def _list_files(self, flushed_files: Optional[_OpenFiles] = None) -> list[Any]:
         """Returns each wrapper before the objects that it wraps."""
-        stacks = sorted((_list_open_layers(reference()) for reference in self._files), key=len, reverse=True)
-        return [layers[0] for layers in stacks if layers]
+        stacks = [_list_open_layers(reference(), flushed_files) for reference in self._files]
+        return [layers[0] for layers in sorted(stacks, key=len, reverse=True) if layers]
 
     def list_layers(self, descriptor: int) -> list[Any]:
         """Returns the open objects that write to `descriptor`, the outermost first."""
@@ -130,13 +150,13 @@ class FileBuffers:
 
     def has_other_files(self, descriptors: set[int]) -> bool:
         """Whether the last `flush_files` found a file besides `descriptors`, stdout and stderr."""
-        return any(file[0] not in descriptors | _STANDARD_DESCRIPTORS for file in self._writable_files)
+        return not self._writable_files.keys() <= descriptors | _STANDARD_DESCRIPTORS
 
     def flush_files(self) -> set[int]:
         """Returns the descriptors of the text files. Another library may hold data for a binary file."""
         self._update_files()
         descriptors = set()
-        for file in self._list_files():
+        for file in self._list_files(self._writable_files):
             try:
                 file.flush()
                 if isinstance(file, io.TextIOWrapper):
