@@ -21,17 +21,37 @@ constexpr auto kByteValues = [] {
   return values;
 }();
 
+/// As in Fletcher's checksum, the sum of the running sums weights each value by its distance from the end.
+class RunningDigest {
+ public:
+  void add_byte(char byte) {
+    sum_ += kByteValues[static_cast<uint8_t>(byte)];
+    sum_of_sums_ += sum_;
+  }
+  /// `end_offset` follows the last byte.
+  ContentDigest get_digest(uint64_t end_offset) const { return {sum_, end_offset * sum_ - sum_of_sums_}; }
+
+ private:
+  uint64_t sum_ = 0;
+  uint64_t sum_of_sums_ = 0;
+};
+
 }  // namespace
 
-// As in Fletcher's checksum, the sum of the running sums weights each value by its distance from the end.
+// Each addition depends on the previous one, so the processor works on two halves at once.
 ContentDigest digest_bytes(uint64_t offset, std::string_view bytes) {
-  uint64_t sum = 0;
-  uint64_t sum_of_sums = 0;
-  for (const char byte : bytes) {
-    sum += kByteValues[static_cast<uint8_t>(byte)];
-    sum_of_sums += sum;
+  const size_t half_size = bytes.size() / 2;
+  RunningDigest first_half;
+  RunningDigest second_half;
+#pragma GCC unroll 8
+  for (size_t index = 0; index < half_size; ++index) {
+    first_half.add_byte(bytes[index]);
+    second_half.add_byte(bytes[half_size + index]);
   }
-  return {sum, (offset + bytes.size()) * sum - sum_of_sums};
+  if (bytes.size() % 2 != 0) {
+    second_half.add_byte(bytes.back());
+  }
+  return first_half.get_digest(offset + half_size) + second_half.get_digest(offset + bytes.size());
 }
 
 std::optional<ContentDigest> digest_file_range(int descriptor, uint64_t offset, uint64_t end_offset) {
