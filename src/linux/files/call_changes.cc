@@ -1,10 +1,12 @@
 #include "linux/files/call_changes.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <cstdio>
-#include <fstream>
+#include <cstring>
 #include <map>
 
 #include "linux/files/caller_path.h"
@@ -82,10 +84,16 @@ bool will_rename(const std::string& source_path, const std::string& target_path,
 }  // namespace
 
 DescriptorState read_descriptor_state(const fs::path& link) {
-  std::ifstream fields(link.parent_path().parent_path() / "fdinfo" / link.filename());
+  // This precedes each write of a task, so it uses no stream and no components of a path.
+  const std::string path = absl::StrReplaceAll(link.native(), {{"/fd/", "/fdinfo/"}});
+  std::array<char, 128> text{};  // It begins with "pos:\t%lli\nflags:\t0%o\n".
+  if (::read(FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), text.data(), text.size() - 1) <= 0) {
+    return {};
+  }
+  char* position_end = nullptr;
   DescriptorState state;
-  std::string name;
-  fields >> name >> state.position >> name >> std::oct >> state.flags;
+  state.position = std::strtoull(&text[std::strlen("pos:")], &position_end, 10);
+  state.flags = static_cast<int>(std::strtol(position_end + std::strlen("\nflags:"), nullptr, 8));
   return state;
 }
 

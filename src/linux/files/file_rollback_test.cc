@@ -130,6 +130,21 @@ class FileRollbackTest : public testing::Test {
   std::array<std::optional<UndoLogWriter>, kTaskCount> logs;
 };
 
+TEST_F(FileRollbackTest, FewSyncsForNewFilesChangeTheSizeOfTheLog) {
+  constexpr int kFileCount = 400;
+  const FileVersion cut = take_cut();
+  std::set<uint64_t> log_sizes;
+  for (int index = 0; index < kFileCount; ++index) {
+    write_file(fmt::format("new-{}", index), 0, "record");
+    log_sizes.insert(fs::file_size(get_last_log_path()));
+  }
+  EXPECT_LT(log_sizes.size(), 20);
+  EXPECT_EQ(roll_back(cut), Paths());
+  for (int index = 0; index < kFileCount; ++index) {
+    EXPECT_EQ(read_file(fmt::format("new-{}", index)), std::nullopt);
+  }
+}
+
 TEST_F(FileRollbackTest, EveryCutOfABranchingHistoryGetsItsLargeFilesBack) {
   const Paths names{"first", "second", "third"};
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is seeded.

@@ -1,6 +1,8 @@
 #include "linux/files/pinned_path.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 
 #include "base/system_error.h"
 #include "linux/files/caller_path.h"
@@ -40,6 +42,13 @@ Result<FileDescriptor> open_last_component(const fs::path& path, const fs::path&
 }  // namespace
 
 Result<PinnedDirectory> PinnedDirectory::open_canonical(const fs::path& path, CreationMode mode) {
+  const fs::path absolute_path = "/" / path.relative_path();
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  if (FileDescriptor directory{
+          static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, absolute_path.c_str(), &how, sizeof(how)))}) {
+    return PinnedDirectory(absolute_path, std::move(directory));
+  }
+  // This revalidates, creates or names the component that has failed.
   Result<FileDescriptor> root = open_last_component("/", "/", CreationMode::kOpenExisting, 0);
   FLOE_RETURN_IF_ERROR(root);
   return PinnedDirectory("/", *std::move(root)).open_below(path.relative_path(), mode);

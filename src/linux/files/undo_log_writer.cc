@@ -38,6 +38,10 @@ constexpr uint64_t kWriteUnitSize = 4096;
 constexpr uint64_t kWriteChunkSize = 256 << 10;
 /// How many threads' last calls count as possibly unfinished.
 constexpr size_t kMaxUnfinishedCallCount = 8;
+/// A log is padded after this many consecutive syncs of at most this many new bytes, as when a step creates many files.
+constexpr uint64_t kMinPaddedSyncCount = 8;
+constexpr uint64_t kMaxSmallSyncSize = 4096;
+constexpr uint64_t kPaddingSize = 64 << 10;
 
 template <typename Value>
 std::string_view get_bytes(const Value& value) {
@@ -128,6 +132,27 @@ bool UndoLogWriter::sync_log() {
   return ::fdatasync(log_.get()) == 0 && write_file_range(log_.get(), 0, get_bytes(ChangeSummary{.growth = log_size_}));
 }
 
+void UndoLogWriter::pad_log(uint64_t end_offset) {
+  const bool is_small = log_size_ - std::exchange(synced_size_, log_size_) <= kMaxSmallSyncSize;
+  small_sync_count_ = is_small ? small_sync_count_ + 1 : 0;
+  if (small_sync_count_ >= kMinPaddedSyncCount && end_offset > padded_size_) {
+    padded_size_ = end_offset + kPaddingSize;
+    write_file_range(log_.get(), end_offset, std::string(kPaddingSize, '\0'));  // A failure only costs time.
+  }
+}
+
+bool UndoLogWriter::is_machine_local_path(const std::string& path) {
+  const uint64_t device = find_device(path);
+  if (device == log_device_) {
+    return false;
+  }
+  if (std::pair directory(device, path.substr(0, path.rfind('/') + 1)); directory != examined_directory_) {
+    examined_directory_ = std::move(directory);
+    is_examined_directory_local_ = !is_on_file_server(path);
+  }
+  return is_examined_directory_local_;
+}
+
 void UndoLogWriter::start_writeback() {
   if (std::exchange(has_new_summary_, false)) {
     ::sync_file_range(log_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -190,7 +215,7 @@ Result<UndoLogWriter::FileState> UndoLogWriter::record_origin(const FileChange& 
   const uint64_t tail_size = std::min(origin.size, kUndoTailSize);
   const Result<std::string> tail = read_file_range(entry.file.get(), origin.size - tail_size, tail_size);
   origin.tail_checksum = compute_undo_checksum(tail ? *tail : "");
-  const bool is_machine_local = find_device(path) != log_device_ && !is_on_file_server(path);
+  const bool is_machine_local = is_machine_local_path(path);
   FileState state{.original_size = origin.size,
                   .has_existed = origin.mode != 0,
                   .summary = {.next_size = change.previous_size},
@@ -433,7 +458,11 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
   }
   unfinished_calls_.emplace_back(thread_id, std::move(unfinished_records));
   FLOE_RETURN_IF_ERROR(fence_());
-  bool is_written = write_file_range(log_.get(), log_size_, format_unfinished_records());
+  const std::string tail = format_unfinished_records();
+  bool is_written = write_file_range(log_.get(), log_size_, tail);
+  if (must_sync_) {
+    pad_log(log_size_ + tail.size());
+  }
   bool is_saved = true;
   for (const FileChange& change : changes) {
     const FileState& file = files_.at(change.path);

@@ -100,6 +100,11 @@ class UndoLogWriter {
   /// Retains a file that `change` deletes, if it may have another program's bytes.
   Result<> retain_shared_file(FileState& file, const FileChange& change);
   bool sync_log();
+  /// Precedes a sync. Extends a log that is synced often with zeros, from `end_offset` on, so that the next syncs
+  /// change no size and need not wait for the file system's journal.
+  void pad_log(uint64_t end_offset);
+  /// Whether other machines have another file at `path`, or none.
+  bool is_machine_local_path(const std::string& path);
   /// Each requires that `change` takes the file from its path.
   Result<> record_reference(FileState& file, const FileChange& change);
   Result<> retain_if_deleted(const FileChange& change, const DirectoryEntry& entry) const;
@@ -123,6 +128,13 @@ class UndoLogWriter {
   FileDescriptor log_;
   uint64_t log_size_ = 0;
   uint64_t log_device_ = 0;
+  /// The device and the directory of the last path that was looked up in the mount table, and the result.
+  std::pair<uint64_t, std::string> examined_directory_;
+  bool is_examined_directory_local_ = false;
+  /// The log's size at its last sync, the consecutive syncs that found it little larger, and the end of its padding.
+  uint64_t synced_size_ = 0;
+  uint64_t small_sync_count_ = 0;
+  uint64_t padded_size_ = 0;
   bool must_sync_ = false;
   bool has_new_summary_ = false;
   /// The size of the other logs in the directory, and that of this one at which it is measured again.
