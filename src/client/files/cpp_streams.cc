@@ -85,9 +85,11 @@ std::set<FILE*> list_unused_c_streams() {
 bool search_memory(const std::set<FILE*>& streams, absl::FunctionRef<void(FILE*, uintptr_t)> visit,
                    uintptr_t max_mapping_size = kMaxArenaSize) {
   const auto search_chunk = [&](uintptr_t address, std::span<const uintptr_t> words) {
+    const auto lowest_address = reinterpret_cast<uintptr_t>(*streams.begin());
+    const uintptr_t address_distance = reinterpret_cast<uintptr_t>(*streams.rbegin()) - lowest_address;
     for (size_t index = 0; index < words.size(); ++index) {
       if (auto* const stream = reinterpret_cast<FILE*>(words[index]);
-          stream >= *streams.begin() && stream <= *streams.rbegin() && streams.contains(stream)) {
+          words[index] - lowest_address <= address_distance && streams.contains(stream)) {
         visit(stream, address + index * sizeof(uintptr_t));
       }
     }
