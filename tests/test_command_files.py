@@ -115,19 +115,20 @@ def test_import_that_a_restore_interrupts_does_not_fail_with_a_complete_region(c
                                    if not region["incomplete"]}
 
 
-def test_import_refuses_a_file_that_changes_through_a_mapping(cluster):
+@pytest.mark.parametrize("offset", [0, (32 << 20) - 8])
+def test_import_refuses_a_file_that_changes_through_a_mapping(cluster, offset):
     cluster.create(1, memory="16MiB", disk_rate="8MB/s")  # The import takes seconds.
     # No writeback protects the pages of a memory file again, so later stores leave its modification time alone.
     with open(os.memfd_create("input"), "r+b") as file:
         file.write(os.urandom(32 << 20))
         file.flush()
         with mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[0] = 1
+            mapping[offset] = 1
             command = cluster.start("import", "data", f"/proc/{os.getpid()}/fd/{file.fileno()}")
             counter = 1
             while command.poll() is None:
                 counter += 1
-                mapping[:8] = counter.to_bytes(8, "little")
+                mapping[offset:offset + 8] = counter.to_bytes(8, "little")
     assert (command.returncode, "was modified during the import" in command.stderr.read()) == (1, True)
     assert cluster.get_status()["regions"] == []
 

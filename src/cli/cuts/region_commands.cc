@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstdlib>
 #include <deque>
+#include <future>
 
 #include "base/pages.h"
 #include "base/system_error.h"
@@ -29,6 +30,9 @@ constexpr uint64_t kBlockSize = 128 * kPageSize;
 /// After this wait for a page, an export turns to an image, which needs no owner once it is saved.
 constexpr double kMemoryReadTimeoutSeconds = 10;
 constexpr size_t kMaxOutstandingBlockCount = 8;
+/// The second read of an imported file takes parts of this size, on up to this many threads.
+constexpr uint64_t kCheckedPartSize = 32 * kBlockSize;
+constexpr size_t kCheckThreadCount = 4;
 /// The limit on the attempts to continue an export through another node that bring no block.
 constexpr uint64_t kMaxResumptionCount = 3;
 static_assert(kBlockSize <= wire::kMaxTransferSize);
@@ -58,11 +62,11 @@ Result<> transfer_blocks(std::string_view activity, uint64_t total_size, Starter
   return Ok{};
 }
 
-/// Reads the next `size` bytes of the file.
-Result<Buffer> read_block(int descriptor, size_t size, const Path& path) {
+Result<Buffer> read_block(int descriptor, uint64_t file_offset, size_t size, const Path& path) {
   Buffer block = Buffer::allocate(size);
   for (size_t offset = 0; offset < size;) {
-    const ssize_t count = ::read(descriptor, block.data() + offset, size - offset);
+    const ssize_t count =
+        ::pread(descriptor, block.data() + offset, size - offset, static_cast<off_t>(file_offset + offset));
     if (count <= 0) {
       return count < 0 ? make_system_error("read {}", path.native())
                        : make_error(ErrorCode::kSystem, "{} became shorter during the import", path.native());
@@ -79,17 +83,26 @@ Error make_modification_error(const Path& path) {
 /// Reads the file again, since a store through a shared mapping need not change its modification time.
 Result<> check_block_checksums(int descriptor, uint64_t size, const std::vector<uint32_t>& checksums,
                                const Path& path) {
-  if (::lseek(descriptor, 0, SEEK_SET) != 0) {
-    return make_system_error("read {}", path.native());
-  }
-  for (uint64_t offset = 0; offset < size; offset += kBlockSize) {
+  const auto check_part = [&](uint64_t first_offset) -> Result<> {
+    for (uint64_t offset = first_offset; offset < std::min(first_offset + kCheckedPartSize, size);
+         offset += kBlockSize) {
+      const Result<Buffer> block = read_block(descriptor, offset, std::min(kBlockSize, size - offset), path);
+      FLOE_RETURN_IF_ERROR(block);
+      if (compute_crc32c(block->span(), 0) != checksums[offset / kBlockSize]) {
+        return make_modification_error(path);
+      }
+    }
+    return Ok{};
+  };
+  std::deque<std::future<Result<>>> checks;
+  uint64_t next_offset = 0;
+  for (uint64_t offset = 0; offset < size; offset += kCheckedPartSize, checks.pop_front()) {
     show_progress(fmt::format("checking the file: {} of {}", format_size(offset), format_size(size)));
     FLOE_RETURN_IF_ERROR(check_interrupt());
-    const Result<Buffer> block = read_block(descriptor, std::min(kBlockSize, size - offset), path);
-    FLOE_RETURN_IF_ERROR(block);
-    if (compute_crc32c(block->span(), 0) != checksums[offset / kBlockSize]) {
-      return make_modification_error(path);
+    for (; next_offset < size && checks.size() < kCheckThreadCount; next_offset += kCheckedPartSize) {
+      checks.push_back(std::async(check_part, next_offset));
     }
+    FLOE_RETURN_IF_ERROR(checks.front().get());
   }
   return Ok{};
 }
@@ -97,7 +110,7 @@ Result<> check_block_checksums(int descriptor, uint64_t size, const std::vector<
 Result<> write_region(ClusterClient& client, const wire::RegionT& region, int descriptor, const Path& path) {
   std::vector<uint32_t> checksums;
   const auto start = [&](uint64_t offset, size_t size) -> Result<std::future<Result<>>> {
-    Result<Buffer> block = read_block(descriptor, size, path);
+    Result<Buffer> block = read_block(descriptor, offset, size, path);
     FLOE_RETURN_IF_ERROR(block);
     checksums.push_back(compute_crc32c(block->span(), 0));
     return client.start_call(
