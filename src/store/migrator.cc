@@ -18,6 +18,8 @@ constexpr Duration kForegroundPollPeriod = 50ms;
 constexpr Duration kForegroundMemory = 500ms;
 constexpr Duration kMaxIdleTime = 2s;
 constexpr size_t kIndexEntriesPerRequest = 4096;
+/// Proving that one stripe is garbage takes several calls to each holder, and listing all stripes about one.
+constexpr uint64_t kOmittedStripesPerListing = 32;
 constexpr Duration kListTimeout = 60s;
 
 }  // namespace
@@ -131,6 +133,16 @@ Future<> Migrator::collect_stripes(MigrationPointer migration) {
   co_return Ok{};
 }
 
+Future<> Migrator::remove_swept_stripes(MigrationPointer migration) {
+  const auto listing = std::make_shared<Migration>(Migration{.step = migration->step});
+  const Result<> result = co_await collect_stripes(listing).as_result();
+  if (result) {
+    migration->progress.done_count += absl::erase_if(
+        migration->stripes, [&listing](const auto& stripe) { return !listing->stripes.contains(stripe.first); });
+  }
+  co_return Ok{};
+}
+
 Future<> Migrator::collect_from_holder(MigrationPointer migration, NodeId holder) {
   wire::ListStripesRequestT request{.layout_version = migration->step.layout_version,
                                     .set_index = migration->step.set_index};
@@ -224,6 +236,9 @@ Future<> Migrator::migrate_stripe(MigrationPointer migration, wire::Location str
   if (is_garbage) {
     count_probe<"store.incomplete_stripe_omitted">();
     spdlog::debug("the migration omits stripe {:#x}, which was abandoned or partly swept", stripe.stripe());
+    if (++migration->omitted_stripe_count % kOmittedStripesPerListing == 0) {
+      co_await remove_swept_stripes(migration);
+    }
   } else if (!migration->data_loss) {
     migration->data_loss = result.error();
   }

@@ -36,6 +36,7 @@ class Migrator : public AsyncScope {
     MigrationStep step;
     /// The stripes that remain.
     absl::btree_map<StripeId, wire::Location> stripes;
+    uint64_t omitted_stripe_count = 0;
     /// The first error of a stripe that is beyond repair.
     std::optional<Error> data_loss;
     MigrationProgress progress;
@@ -47,6 +48,9 @@ class Migrator : public AsyncScope {
   Result<> check_current(const MigrationPointer& migration) const;
   Result<wire::ListStripesReplyT> list_stripes(NodeId destination, const wire::ListStripesRequestT& request) const;
   Future<> collect_stripes(MigrationPointer migration);
+  /// Lists the stripes again, and removes from `migration` those that a sweep has freed since its start.
+  /// Removes none if a listing fails.
+  Future<> remove_swept_stripes(MigrationPointer migration);
   Future<> collect_from_holder(MigrationPointer migration, NodeId holder);
   /// Whether `step` needs this node to have its fragment of `stripe`, given that `holder` has one.
   bool is_in_step(const MigrationStep& step, const wire::Location& stripe, NodeId holder) const;

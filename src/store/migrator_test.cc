@@ -292,6 +292,41 @@ TEST(MigrationTest, AbandonedStripesCostARebuildNoTimeoutsAndVerifyBlamesNoHealt
   expect_intact(cluster, 2, stripes);
 }
 
+TEST(MigrationTest, StripesThatAreSweptDuringAMigrationAreNotReadOneByOne) {
+  constexpr uint64_t kStripeCount = 1000;
+  SimulatedCluster cluster(12, {.network = {.min_delay = 1ms}});
+  std::vector<WrittenStripe> live_stripes;
+  for (uint64_t index = 0; index < kStripeCount; ++index) {
+    const Buffer pages = make_random_bytes(8 * kPageSize, index);
+    const wire::Location location = *cluster.run(cluster.get_store(0).write_stripe(pages));
+    if (index % 100 == 0) {
+      live_stripes.push_back({location, pages});
+    }
+  }
+  cluster.advance_epoch();
+  for (const WrittenStripe& stripe : live_stripes) {
+    ASSERT_TRUE(cluster.run(cluster.get_store(0).mark_stripes(cluster.epoch, {stripe.location})));
+  }
+  cluster.publish_map(plan_placement(cluster.map, {make_node_range(2, 12)}));
+  const MigrationStep step = list_pending_migrations(cluster.map).at(0).step;
+  std::vector<Future<>> migrations;
+  for (size_t index = 2; index < 12; ++index) {
+    migrations.push_back(cluster.get_store(index).migrate_fragments(step));
+  }
+  cluster.world.scheduler.run_for(10ms);
+
+  const uint64_t initial_count = get_probe_counts()["store.incomplete_stripe_omitted"];
+  ASSERT_TRUE(
+      cluster.run_on_all_nodes([&](size_t index) { return cluster.get_store(index).sweep_stripes(cluster.epoch); }));
+  ASSERT_TRUE(cluster.run(wait_for_all(std::move(migrations))));
+  // Each of the 10 nodes has listed nearly every stripe.
+  EXPECT_LT(get_probe_counts()["store.incomplete_stripe_omitted"] - initial_count, kStripeCount);
+  cluster.publish_map(finish_migration(cluster.map));
+  cluster.destroy_node(0);
+  cluster.destroy_node(1);
+  expect_intact(cluster, 2, live_stripes);
+}
+
 TEST(MigrationTest, DegradedReadOfAWholeStripeReadsNoExtraBytes) {
   SimulatedCluster cluster(10);
   const std::vector<WrittenStripe> stripes = fill_cluster(cluster, 1, 16 << 20);
