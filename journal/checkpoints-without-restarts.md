@@ -20,7 +20,7 @@ nothing, and the task has no other file. Text that its exit prints still repeats
 A flush is *known* if nothing can hold records above what was flushed, and otherwise at best *presumed*. A freeze ends the process unless every file is known, since
 that costs only time. A checkpoint has no such choice, and accepts a presumed flush. Naming those files instead would pause nearly every Python job after a crash.
 
-- A C or C++ stream is known if the program links only libraries of a list. Otherwise it is presumed if the file ends with a line of text, or is empty.
+- A C or C++ stream is known if the program links only libraries of a list. Otherwise it is presumed if the file ends with a line of text, or is empty, or if [the executable writes it](bugs/H911-checkpoint-pauses-for-unknown-library.md).
   **Limit:** a library that holds whole lines above a stream, or a buffer in the program itself, escapes a checkpoint. A freeze is exact for the former.
 - Python's binary file is presumed unless an object of a library refers to it. For `gzip`, `bz2`, `lzma` and zlib the flush ends the member, so the compressed
   bytes differ from a plain run's and the contents do not. Python's later members have the default level. Ending a member after each step was rejected for its ratio.
@@ -40,8 +40,8 @@ libgfortran counts its own offsets, so libfloe moves the unit with FSEEK. Anythi
 Of the 47 ways to write a file in tests/bindings/test_file_writers.py, none pauses or is named after a checkpoint, a restore, a move, a freeze or a power cut.
 These pause only when a **checkpoint** is restored, and come through a freeze or a move:
 
-- An open file of `tarfile`, `wave`, CFITSIO, Parquet, libc++ or another unknown library, and a binary C stream or a descriptor in a program that links an unknown library.
-- C++ streams, NetCDF and HDF5 beside a thread that is busy, or that can wake by itself outside Python. Python's compressors, PyTables and Zarr beside any thread.
+- An open file of `tarfile`, `wave`, CFITSIO, Parquet, libc++ or another unknown library, and a binary C stream or a descriptor in a program that links an unknown library, until its executable has written the file in two steps.
+- C++ streams, NetCDF and HDF5 beside a thread that is busy, or that can wake by itself outside Python. PyTables and Zarr beside any thread.
 - SQLite with a write transaction that spans steps.
 - A file that a child holds, other than `tee` and the plain compressed pipeline.
 

@@ -1,14 +1,26 @@
-# H911: A job returns paused from a checkpoint because it links an unknown library
+# H911: A job returned paused from a checkpoint because it linked an unknown library
 
-State: open
+State: partly fixed
 
-**Found by** an independent tester (a model), as a regression from 3ba315a6, which replaced the process. It affects a binary stream or a descriptor in a program that links any library outside libfloe's list,
-such as libpng, and Python's compressors beside a thread. The C and C++ files of that test were exact after `floe resume`.
+**Found by** an independent tester (a model), as a regression from 3ba315a6, which replaced the process. It affected a binary stream or a descriptor in a program that links any library outside libfloe's list,
+such as libpng, Python's compressors beside a thread, and a `Pickler`. The C and C++ files of that test were exact after `floe resume`.
 
-**Cause.** A checkpoint [ends no process](../checkpoints-without-restarts.md), and libfloe cannot tell whether such a library holds records for the file.
+**Cause.** A checkpoint [ends no process](../checkpoints-without-restarts.md), and libfloe could not tell whether such a library holds records for the file. Python's compressors have no lock.
 
-**Rejected.** Presuming the flush would turn the pause into a silent loss for a library that does buffer.
+**Fix.** If an unknown library is loaded, libfloe redirects the imports of `write`, `fwrite`, `fprintf`, `ostream::write` and their relatives. A flush is presumed once the executable has written to the file in two steps,
+with no unknown library on its stack, and no such library has written to it. A function that is missing from the list gives no evidence, and so at worst the pause.
+In Python, other threads wait at their next access to a compressor while its member ends.
 
-**Proposed fix.** Record which object opens and writes each stream, and count only those libraries.
+| Option | Why not |
+|---|---|
+| Presume every flush | The pause would become a silent loss for a library that does buffer. |
+| Count only the libraries that have opened or written the file | libjpeg and libxml2 take an open stream, and write nothing until their buffer is full. |
+| Accept one step | That step may have written only the header. |
+| Examine the stack at the system call | libfloe's own `fflush` makes it. |
 
-**Test.** `test_checkpoint_flushes_a_compressor_beside_a_sleeping_thread` is an expected failure.
+**What is left.** The job still pauses if the process has written the file in fewer than two steps, or only from a shared library of its own. A library that encodes records and returns them to the program counts as the program's own buffer,
+unless the file has a known signature.
+
+**Cost.** A table lookup for each such call, and two stack traces for each file. Programs without an unknown library pay nothing.
+
+**Tests.** tests/bindings/test_unknown_libraries.py. `test_checkpoint_names_a_file_whose_records_pass_through_a_library` guards the other direction. `test_checkpoint_does_not_name_a_file_that_only_one_step_has_written` is an expected failure.

@@ -109,18 +109,6 @@ def test_checkpoint_does_not_name_an_unused_c_stream(installation, cluster, tmp_
     assert cluster.run_json("checkpoint")["unsynced_files"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H911: the flush cannot prove that the file is complete")
-def test_checkpoint_flushes_a_compressor_beside_a_sleeping_thread(cluster, jobs):
-    cluster.create(1)
-    setup = """
-        import gzip, threading
-        log = gzip.open("log", "at")
-        threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
-    """
-    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
-    assert cluster.run_json("checkpoint")["unsynced_files"] == []
-
-
 def run_pipeline_with_replacements(installation, cluster, directory, script):
     """`script` runs the model as "$0" "$1". Each of its three steps prints its index, in a process of its own."""
     (directory / "model.py").write_text(

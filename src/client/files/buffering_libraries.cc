@@ -35,10 +35,6 @@ std::vector<LoadedObject> list_loaded_objects() {
   return objects;
 }
 
-bool is_known_library(const LoadedObject& object) {
-  return std::ranges::any_of(kKnownLibraries, [&](auto part) { return object.path.find(part) != object.path.npos; });
-}
-
 /// Whether the program needs `library`, or has loaded it with `dlopen`.
 bool is_used_directly(const LoadedObject& library, const std::vector<LoadedObject>& objects) {
   const std::string_view name = library.path.substr(library.path.rfind('/') + 1);
@@ -50,10 +46,24 @@ bool is_used_directly(const LoadedObject& library, const std::vector<LoadedObjec
 
 }  // namespace
 
+bool is_known_library(std::string_view path) {
+  return std::ranges::any_of(kKnownLibraries, [&](auto part) { return path.find(part) != path.npos; });
+}
+
+bool is_program_object(std::string_view symbol_names) {
+  return list_loaded_objects().front().names.data() == symbol_names.data();
+}
+
+bool is_unknown_object(std::string_view symbol_names) {
+  return std::ranges::any_of(list_loaded_objects(), [&](const LoadedObject& object) {
+    return object.names.data() == symbol_names.data() && !object.path.empty() && !is_known_library(object.path);
+  });
+}
+
 bool is_symbol_imported_by_unknown_library(std::string_view name) {
   const std::vector<LoadedObject> objects = list_loaded_objects();
   return std::ranges::any_of(objects, [&](const LoadedObject& object) {
-    return !object.path.empty() && !is_known_library(object) && object.names.find(name) != object.names.npos &&
+    return !object.path.empty() && !is_known_library(object.path) && object.names.find(name) != object.names.npos &&
            is_used_directly(object, objects);
   });
 }

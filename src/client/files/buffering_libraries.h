@@ -7,6 +7,11 @@
 
 namespace floe {
 
+bool is_known_library(std::string_view path);
+// For `redirect_imports`. Unlike the others, the second also accepts a library that is not used directly.
+bool is_program_object(std::string_view symbol_names);
+bool is_unknown_object(std::string_view symbol_names);
+
 bool has_unknown_library();
 bool is_symbol_imported_by_unknown_library(std::string_view name);
 

@@ -17,6 +17,7 @@
 #include "client/files/output_filters.h"
 #include "client/files/program_threads.h"
 #include "client/files/tee_filters.h"
+#include "client/files/write_origins.h"
 #include "client/interception/file_kinds.h"
 #include "client/interception/import_table.h"
 #include "env/task_file_log.h"
@@ -50,7 +51,7 @@ bool has_dataset_signature(const OpenFile& file) {
 /// Whether the file has a format that only a library writes. That library may be a part of the program's executable.
 bool has_library_format(const std::string& path, const OpenFile& file) {
   constexpr auto kSignatures = std::to_array<std::string_view>(
-      {kHdf5Signature, "CDF\1", "CDF\2", "CDF\5", "SIMPLE  =", "PK\3\4", "PAR1", "ARROW1"});
+      {kHdf5Signature, "CDF\1", "CDF\2", "CDF\5", "SIMPLE  =", "PK\3\4", "PAR1", "ARROW1", "\x04\x22\x4d\x18"});
   const std::string bytes = read_first_bytes(file);
   // libbz2 writes nothing before its first block is full.
   return has_compressed_suffix(path) || has_compressed_signature(bytes) ||
@@ -156,7 +157,8 @@ FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::st
       return Certainty::kUnflushed;
     }
     if (descriptor > STDERR_FILENO && has_unknown_library()) {
-      return ends_with_text_line(file) ? Certainty::kPresumed : Certainty::kUnflushed;
+      return is_written_by_program(descriptor) || ends_with_text_line(file) ? Certainty::kPresumed
+                                                                            : Certainty::kUnflushed;
     }
     return has_cpp_file_stream() ? flush.get_library_certainty() : Certainty::kKnown;
   }
@@ -190,7 +192,8 @@ FileFlusher::Certainty FileFlusher::flush_descriptor(Flush& flush, const std::st
   const bool may_be_unit = (::fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 && has_fortran_runtime();
   const bool may_be_gzip_stream = read_first_bytes(file).empty() && is_symbol_imported("gzopen", "/libz");
   const bool may_have_library =
-      !is_inherited_descriptor(descriptor) && (may_be_unit || may_be_gzip_stream || has_unknown_library());
+      !is_inherited_descriptor(descriptor) &&
+      (may_be_unit || may_be_gzip_stream || (has_unknown_library() && !is_written_by_program(descriptor)));
   return has_stream || may_have_library || has_library_format(path, file) || has_unknown_descriptor_runtime()
              ? Certainty::kUnflushed
              : Certainty::kPresumed;
@@ -248,6 +251,7 @@ void FileFlusher::flush_output(const Flush& flush, FlushedFiles& result) {
 
 FlushedFiles FileFlusher::flush_files(FlushOccasion occasion) {
   has_flushed_ = true;
+  observe_write_origins();
   Flush flush{occasion};
   FlushedFiles result;
   if (occasion == FlushOccasion::kRankSave) {
@@ -282,6 +286,7 @@ FlushedFiles FileFlusher::flush_files(FlushOccasion occasion) {
 }
 
 void FileFlusher::resume_files() {
+  advance_write_step();
   if (std::exchange(has_flushed_, false)) {
     ::syscall(SYS_ftruncate, STDIN_FILENO, ipc::kResumptionNoticeLength);
     for (const auto& [descriptor, flags] : std::exchange(hdf5_status_flags_, {})) {

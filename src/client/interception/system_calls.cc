@@ -10,6 +10,7 @@
 
 #include "client/files/closing_writes.h"
 #include "client/files/continued_files.h"
+#include "client/files/write_origins.h"
 #include "client/interception/asynchronous_io.h"
 #include "client/interception/futex_waiters.h"
 #include "client/interception/import_table.h"
@@ -323,6 +324,9 @@ long run_system_call(const SystemCall& call) {
     result = is_intercepting ? dispatch_call(call) : enter_kernel(call);
   } while (result == -EINTR && is_uninterruptible_file_call(call));
   check_closing_write(call, result);
+  if (call.number == SYS_openat) {
+    reset_write_origin(static_cast<int>(result));
+  }
   errno = saved_errno;
   return result;
 }

@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "client/files/file_buffers.h"
 #include "client/files/file_flusher.h"
+#include "client/files/write_origins.h"
 #include "client/tasks/mpi_progress.h"
 #include "ipc/rank_control.h"
 
@@ -107,6 +108,10 @@ bool should_save(uint64_t step_index) {
   RankControl& control = *rank.control;
   control.step_index.store(step_index, std::memory_order_relaxed);
   const uint64_t call = ++control.call_count;
+  if (call == 1) {
+    observe_write_origins();
+  }
+  advance_write_step();
   if (control.save_call > call) {
     return false;
   }

@@ -1,0 +1,97 @@
+"""A checkpoint names a file only if a library or a thread may really hold its records."""
+
+import bz2
+import gzip
+import pickle
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+DIRECTORY = Path(__file__).parent / "file_buffers"
+
+
+def start_binary_writers(installation, cluster, directory, ways):
+    library = directory / "libbinary.so"
+    installation.run("cc", "-shared", "-fPIC", "-o", library, DIRECTORY / "binary_buffer.c")
+    program = installation.compile_program(DIRECTORY / "binary_history.cc", library)
+    cluster.create(1, checkpoint_interval="off")
+    for way in ways:
+        options = [f"--name={way}", "--tasks=1", "--background"]
+        installation.run_job(cluster.directory, *options, "--", program, way, directory / way)
+        cluster.wait_for_step(way, 6)
+
+
+def test_program_that_writes_its_file_beside_a_library_runs_on_after_a_power_cut(installation, cluster, tmp_path):
+    ways = ["stream", "words", "ofstream", "descriptor"]
+    start_binary_writers(installation, cluster, tmp_path, ways)
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    cluster.cut_power()
+    cluster.power_on()
+    for way in ways:
+        cluster.wait_for_step(way, cluster.get_job(way)["step_index"] + 5)
+        cluster.run("pause", way)
+        path = tmp_path / way
+        records = np.frombuffer(path.read_bytes(), "S4" if way == "words" else np.int32).astype(int)
+        assert records.tolist() == list(range(cluster.get_job(way)["step_index"])), way
+
+
+def test_checkpoint_names_a_file_whose_records_pass_through_a_library(installation, cluster, tmp_path):
+    ways = ["callback", "header", "library", "mixed"]
+    start_binary_writers(installation, cluster, tmp_path, ways)
+    assert sorted(cluster.run_json("checkpoint")["unsynced_files"]) == [str(tmp_path / way) for way in ways]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H911: a library may continue after one step's header")
+def test_checkpoint_does_not_name_a_file_that_only_one_step_has_written(installation, cluster, tmp_path):
+    start_binary_writers(installation, cluster, tmp_path, ["once"])
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
+def read_pickles(path):
+    with open(path, "rb") as file:
+        unpickler = pickle.Unpickler(file)
+        return [unpickler.load() for _ in iter(lambda: file.peek(1), b"")]
+
+
+@pytest.mark.parametrize("setup, step, read_records", [
+    ("log = gzip.open('log', 'at')", "print(index, file=log)", lambda path: gzip.open(path).read().split()),
+    ("log = bz2.open('log', 'at')", "print(index, file=log)", lambda path: bz2.open(path).read().split()),
+    ("log = zipfile.ZipFile('log', 'a')", "log.writestr(str(index), '')", lambda log: zipfile.ZipFile(log).namelist()),
+    ("log = pickle.Pickler(open('log', 'ab'))", "log.dump(index)", read_pickles),
+], ids=["gzip", "bz2", "zip", "pickle"])
+def test_checkpoint_flushes_a_library_beside_a_sleeping_thread(cluster, jobs, setup, step, read_records):
+    cluster.create(1, checkpoint_interval="off")
+    setup = f"""
+        import bz2, gzip, pickle, threading, zipfile
+        {setup}
+        threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup, step=f"index = task.step_index; {step}")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+    jobs.wait_for_progress("job")
+    cluster.run("restore")
+    jobs.create_files("job.done")
+    step_count = cluster.run_json("wait", "job")["step_index"] + 1
+    assert list(map(int, read_records(jobs.directory / "log"))) == list(range(step_count))
+
+
+def test_checkpoints_damage_no_compressed_file_that_another_thread_writes(cluster, jobs):
+    cluster.create(1, checkpoint_interval="off")
+    setup = """
+        import gzip, itertools, threading
+        log = gzip.open("log", "ab")
+        def write_lines():
+            for index in itertools.takewhile(lambda _: not exists("job.done"), itertools.count()):
+                log.write(b"%d\\n" % index)
+                time.sleep(0.0001)
+        threading.Thread(target=write_lines).start()
+    """
+    jobs.start_job("job", "--tasks=1", setup=setup)
+    for _ in range(10):
+        cluster.run("checkpoint")
+    jobs.create_files("job.done")
+    cluster.run("wait", "job")
+    records = list(map(int, gzip.open(jobs.directory / "log").read().split()))
+    assert records == list(range(len(records))) and (jobs.directory / "log").read_bytes().count(b"\x1f\x8b\x08") > 1
