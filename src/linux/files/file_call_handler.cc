@@ -134,10 +134,9 @@ bool FileCallHandler::check_file_reachable(const std::string& path, const struct
 }
 
 std::optional<ObservedFile> FileCallHandler::find_open_file(const std::string& link, Freshness freshness) {
-  std::error_code error;
-  std::string path = fs::read_symlink(link, error);
+  std::string path = read_link_target({}, link);  // fs::read_symlink would resolve `link` at least twice.
   struct statx status {};
-  if (error == std::errc::permission_denied) {
+  if (path.empty() && errno == EACCES) {
     report_unlogged_files();  // The caller is not dumpable.
   }
   if (!is_job_file(path, command_.working_directory) || is_database_index(path) ||
