@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/hash.h"
+#include "linux/files/parallel_range.h"
 
 namespace floe {
 namespace {
@@ -36,25 +37,7 @@ class RunningDigest {
   uint64_t sum_of_sums_ = 0;
 };
 
-}  // namespace
-
-// Each addition depends on the previous one, so the processor works on two halves at once.
-ContentDigest digest_bytes(uint64_t offset, std::string_view bytes) {
-  const size_t half_size = bytes.size() / 2;
-  RunningDigest first_half;
-  RunningDigest second_half;
-#pragma GCC unroll 8
-  for (size_t index = 0; index < half_size; ++index) {
-    first_half.add_byte(bytes[index]);
-    second_half.add_byte(bytes[half_size + index]);
-  }
-  if (bytes.size() % 2 != 0) {
-    second_half.add_byte(bytes.back());
-  }
-  return first_half.get_digest(offset + half_size) + second_half.get_digest(offset + bytes.size());
-}
-
-std::optional<ContentDigest> digest_file_range(int descriptor, uint64_t offset, uint64_t end_offset) {
+std::optional<ContentDigest> digest_file_part(int descriptor, uint64_t offset, uint64_t end_offset) {
   ContentDigest digest;
   std::string buffer(std::min(kDigestReadSize, end_offset - std::min(offset, end_offset)), '\0');
   while (offset < end_offset) {
@@ -75,6 +58,36 @@ std::optional<ContentDigest> digest_file_range(int descriptor, uint64_t offset, 
     }
     digest += digest_bytes(offset, std::string_view(buffer).substr(0, count));
     offset += count;
+  }
+  return digest;
+}
+
+}  // namespace
+
+// Each addition depends on the previous one, so the processor works on two halves at once.
+ContentDigest digest_bytes(uint64_t offset, std::string_view bytes) {
+  const size_t half_size = bytes.size() / 2;
+  RunningDigest first_half;
+  RunningDigest second_half;
+#pragma GCC unroll 8
+  for (size_t index = 0; index < half_size; ++index) {
+    first_half.add_byte(bytes[index]);
+    second_half.add_byte(bytes[half_size + index]);
+  }
+  if (bytes.size() % 2 != 0) {
+    second_half.add_byte(bytes.back());
+  }
+  return first_half.get_digest(offset + half_size) + second_half.get_digest(offset + bytes.size());
+}
+
+std::optional<ContentDigest> digest_file_range(int descriptor, uint64_t offset, uint64_t end_offset) {
+  ContentDigest digest;
+  for (const std::optional<ContentDigest>& part :
+       process_range_in_parallel(offset, end_offset, std::bind_front(digest_file_part, descriptor))) {
+    if (!part) {
+      return std::nullopt;
+    }
+    digest += *part;
   }
   return digest;
 }

@@ -11,6 +11,7 @@
 #include <random>
 #include <sstream>
 
+#include "base/hash.h"
 #include "linux/files/call_changes.h"
 #include "linux/files/undo_record.h"
 #include "linux/temporary_directory.h"
@@ -129,6 +130,24 @@ class FileRollbackTest : public testing::Test {
   Paths inexact_paths;
   std::array<std::optional<UndoLogWriter>, kTaskCount> logs;
 };
+
+TEST_F(FileRollbackTest, LargeWriteIsUndoneWhereverASignalHasEndedIt) {
+  const auto make_bytes = [](uint64_t seed, size_t size) {
+    std::string bytes(size, '\0');
+    std::ranges::generate(bytes, [&] { return static_cast<char>(mix_bits(++seed)); });
+    return bytes;
+  };
+  constexpr uint64_t kOffset = 1000;
+  const std::string original = make_bytes(0, 3 << 20);
+  const std::string written = make_bytes(1 << 30, 5 << 20);
+  write_file("restart", 0, original);
+  for (const size_t written_size : {written.size(), (1 << 19) - kOffset, (9 << 18) - kOffset, (9 << 19) - kOffset}) {
+    const FileVersion cut = take_cut();
+    write_file("restart", kOffset, written, 0, written_size);
+    EXPECT_EQ(roll_back(cut), Paths()) << written_size;
+    EXPECT_TRUE(read_file("restart") == original) << written_size;
+  }
+}
 
 TEST_F(FileRollbackTest, FewSyncsForNewFilesChangeTheSizeOfTheLog) {
   constexpr int kFileCount = 400;

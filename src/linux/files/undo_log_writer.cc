@@ -10,6 +10,7 @@
 
 #include "base/duration.h"
 #include "base/system_error.h"
+#include "linux/files/parallel_range.h"
 #include "linux/files/retained_files.h"
 #include "linux/files/shared_mounts.h"
 #include "linux/files/undo_log_index.h"
@@ -36,6 +37,7 @@ constexpr uint64_t kFreeSpaceDivisor = 2;
 /// The kernel checks for a fatal signal before each page of a write.
 constexpr uint64_t kWriteUnitSize = 4096;
 constexpr uint64_t kWriteChunkSize = 256 << 10;
+static_assert(kRangePartAlignment % kWriteUnitSize == 0);
 /// How many threads' last calls count as possibly unfinished.
 constexpr size_t kMaxUnfinishedCallCount = 8;
 /// A log is padded after this many consecutive syncs of at most this many new bytes, as when a step creates many files.
@@ -79,22 +81,16 @@ uint64_t count_unsaved_blocks(const std::set<uint64_t>& saved_offsets, uint64_t 
 
 bool takes_file_from_path(const FileChange& change) { return change.is_removal || !change.source_path.empty(); }
 
-/// As UndoLogWriter::digest_change.
-std::optional<std::vector<ContentDigest>> digest_changed_range(const FileChange& change) {
-  const uint64_t old_end_offset = std::min(change.end_offset, change.previous_size);
-  const FileDescriptor file(change.offset < old_end_offset
-                                ? ::open(change.path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC)
-                                : -1);
-  if (!change.read_new_bytes) {
-    const std::optional<ContentDigest> old_digest = digest_file_range(file.get(), change.offset, old_end_offset);
-    return old_digest ? std::optional(std::vector{change.added_digest - *old_digest}) : std::nullopt;
-  }
+/// Returns what each page from `offset` to `end_offset` of the write `change` adds to the digest of its file.
+std::optional<std::vector<ContentDigest>> digest_written_part(const FileChange& change, int descriptor, uint64_t offset,
+                                                              uint64_t end_offset) {
+  const uint64_t old_end_offset = std::min(end_offset, change.previous_size);
   std::vector<ContentDigest> digests;
-  for (uint64_t offset = change.offset; offset < change.end_offset;) {
-    const uint64_t size = std::min(change.end_offset - offset, kWriteChunkSize - offset % kWriteChunkSize);
+  while (offset < end_offset) {
+    const uint64_t size = std::min(end_offset - offset, kWriteChunkSize - offset % kWriteChunkSize);
     const std::optional<std::string> new_bytes = change.read_new_bytes(offset - change.offset, size);
     const Result<std::string> old_bytes =
-        read_file_range(file.get(), offset, std::min(size, old_end_offset - std::min(offset, old_end_offset)));
+        read_file_range(descriptor, offset, std::min(size, old_end_offset - std::min(offset, old_end_offset)));
     if (!new_bytes || !old_bytes) {
       return std::nullopt;
     }
@@ -107,6 +103,27 @@ std::optional<std::vector<ContentDigest>> digest_changed_range(const FileChange&
       position += unit_size;
       offset += unit_size;
     }
+  }
+  return digests;
+}
+
+/// As UndoLogWriter::digest_change.
+std::optional<std::vector<ContentDigest>> digest_changed_range(const FileChange& change) {
+  const uint64_t old_end_offset = std::min(change.end_offset, change.previous_size);
+  const FileDescriptor file(change.offset < old_end_offset
+                                ? ::open(change.path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC)
+                                : -1);
+  if (!change.read_new_bytes) {
+    const std::optional<ContentDigest> old_digest = digest_file_range(file.get(), change.offset, old_end_offset);
+    return old_digest ? std::optional(std::vector{change.added_digest - *old_digest}) : std::nullopt;
+  }
+  std::vector<ContentDigest> digests;
+  for (const auto& part : process_range_in_parallel(
+           change.offset, change.end_offset, std::bind_front(digest_written_part, std::cref(change), file.get()))) {
+    if (!part) {
+      return std::nullopt;
+    }
+    digests.insert(digests.end(), part->begin(), part->end());
   }
   return digests;
 }
