@@ -91,6 +91,19 @@ Future<> SimulatedMapping::copy_frames(std::vector<PageRun> runs, Buffer destina
   co_return Ok{};
 }
 
+Future<> SimulatedMapping::consume_frames(std::vector<PageRun> runs, ByteConsumer consumer) {
+  size_t size = 0;
+  for (const PageRun run : runs) {
+    size += run.get_byte_count();
+  }
+  const Buffer contents = Buffer::allocate(size);
+  co_await copy_frames(std::move(runs), contents);
+  consumer([&contents](size_t offset, std::span<std::byte> destination) {
+    std::ranges::copy(contents.slice(offset, destination.size()).span(), destination.begin());
+  });
+  co_return Ok{};
+}
+
 Future<> SimulatedMapping::wait_for_frames(PageRun /*run*/) {
   return draw_chance(random_, 0.5) ? sleep_for(clock_, draw_duration(random_, options_.copy_delay)) : Future<>(Ok{});
 }

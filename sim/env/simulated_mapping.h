@@ -74,6 +74,7 @@ class SimulatedMapping : public PageMapping, public AsyncScope {
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   /// `destination` is filled only when the result becomes ready.
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
+  Future<> consume_frames(std::vector<PageRun> runs, ByteConsumer consumer) override;
   Future<> wait_for_frames(PageRun run) override;
   void allocate_frames(PageRun run) override;
   void allocate_frames_in_background(std::vector<PageRun> runs) override;

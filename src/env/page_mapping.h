@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "base/future.h"
 #include "base/ids.h"
 #include "base/pages.h"
+#include "base/range_reader.h"
 #include "base/result.h"
 
 namespace floe {
@@ -85,6 +87,11 @@ class PageMapping {
   /// their contents at this call: a later call that changes or frees them, or maps them writable, blocks until it is
   /// made.
   virtual Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) = 0;
+  /// The same with no copy: `consumer` reads the concatenated frames of `runs`, and those calls block until it returns.
+  /// A write fault on them is reported only then.
+  virtual Future<> consume_frames(std::vector<PageRun> runs, ByteConsumer consumer) = 0;
+  /// `begin_stall` is called for each fault that is delayed so, and its result is destroyed when the delay ends.
+  virtual void set_stall_handler(Function<std::shared_ptr<void>()> /*begin_stall*/) {}
   /// Completes once `map` would not block for the earlier `write_frames` of `run`.
   virtual Future<> wait_for_frames(PageRun run) = 0;
   /// Allocates zero-filled frames for `run`, which has none.

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "store/location.h"
 
@@ -14,6 +15,8 @@ using Entry = UnitTable::Entry;
 
 constexpr uint32_t kMagic = 0x315a'4c46;  // "FLZ1"
 constexpr size_t kUnitSize = kUnitPageCount * kPageSize;
+/// Fits a level 2 cache beside the output, and repays the system call that reads it.
+constexpr size_t kReadWindowSize = 8 * kUnitSize;
 /// From the fastest. Each must be smaller than those before it by 1/kDensityScale, to repay its time. The others take 5
 /// to 10 times as long as the first, so with CompressionEffort::kFast they must be smaller by 1/kFastSavingDivisor.
 constexpr std::array kEncodings{UnitEncoding::kPacked, UnitEncoding::kZstd, UnitEncoding::kFiltered};
@@ -160,15 +163,18 @@ class UnitEncoder {
   size_t next_skip_count_ = 0;
 };
 
-}  // namespace
-
-std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort,
-                                      std::optional<double> expected_fraction) {
-  const TablePrefix prefix{.page_count = static_cast<uint32_t>(pages.size() / kPageSize)};
-  UnitEncoder encoder(effort, pages.size(), expected_fraction);
+/// `get_bytes` returns the `size` bytes at `offset` of the stripe, which stay valid until its next call.
+std::optional<Buffer> encode_stripe(size_t stripe_size,
+                                    absl::FunctionRef<std::span<const std::byte>(size_t offset, size_t size)> get_bytes,
+                                    CompressionEffort effort, std::optional<double> expected_fraction) {
+  const auto get_unit = [&](size_t index) {
+    return get_bytes(index * kUnitSize, std::min(kUnitSize, stripe_size - index * kUnitSize));
+  };
+  const TablePrefix prefix{.page_count = static_cast<uint32_t>(stripe_size / kPageSize)};
+  UnitEncoder encoder(effort, stripe_size, expected_fraction);
   std::vector<Entry> entries;
-  for (size_t offset = 0; offset < pages.size(); offset += kUnitSize) {
-    entries.push_back(encoder.add_unit(pages.span().subspan(offset, std::min(kUnitSize, pages.size() - offset))));
+  while (entries.size() * kUnitSize < stripe_size) {
+    entries.push_back(encoder.add_unit(get_unit(entries.size())));
   }
   if (encoder.get_output_size() == get_table_size(entries.size())) {
     return Buffer();
@@ -179,8 +185,8 @@ std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort eff
   Buffer blocks = encoder.take_blocks();
   std::byte* output = blocks.data() + get_table_size(entries.size());
   for (size_t index = 0; index < entries.size(); output += entries[index++].size) {
-    if (Entry& entry = entries[index]; entry.encoding == UnitEncoding::kRaw) {
-      gather_pages(pages.data() + index * kUnitSize, entry.nonzero_pages, output);
+    if (Entry& entry = entries[index]; entry.encoding == UnitEncoding::kRaw && entry.size > 0) {
+      gather_pages(get_unit(index).data(), entry.nonzero_pages, output);
       entry.checksum = compute_crc32c({output, entry.size}, 0);
     }
   }
@@ -188,6 +194,27 @@ std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort eff
   std::memcpy(blocks.data(), &prefix, sizeof(prefix));
   std::memcpy(blocks.data() + sizeof(prefix), entries.data(), entries.size() * sizeof(Entry));
   return blocks;
+}
+
+}  // namespace
+
+std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort,
+                                      std::optional<double> expected_fraction) {
+  const auto get_bytes = [&pages](size_t offset, size_t size) { return pages.span().subspan(offset, size); };
+  return encode_stripe(pages.size(), get_bytes, effort, expected_fraction);
+}
+
+std::optional<Buffer> compress_stripe(size_t size, RangeReader read_pages, CompressionEffort effort,
+                                      std::optional<double> expected_fraction) {
+  const Buffer window = Buffer::allocate_aligned(kReadWindowSize);
+  std::optional<size_t> window_offset;
+  const auto get_bytes = [&](size_t offset, size_t byte_count) {
+    if (const size_t start = offset - offset % kReadWindowSize; std::exchange(window_offset, start) != start) {
+      read_pages(start, window.span().first(std::min(kReadWindowSize, size - start)));
+    }
+    return window.span().subspan(offset % kReadWindowSize, byte_count);
+  };
+  return encode_stripe(size, get_bytes, effort, expected_fraction);
 }
 
 Result<UnitTable> UnitTable::parse(std::span<const std::byte> first_block, uint32_t block_count) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/range_reader.h"
 #include "store/fragment.h"
 #include "store/unit_codec.h"
 
@@ -17,6 +18,10 @@ namespace floe::store {
 /// no copy, or incompressible pages need fewer attempts.
 std::optional<Buffer> compress_stripe(const Buffer& pages, CompressionEffort effort,
                                       std::optional<double> expected_fraction = std::nullopt);
+
+/// The same for the `size` bytes of `read_pages`. It copies only as many at a time as stay in the processor's cache.
+std::optional<Buffer> compress_stripe(size_t size, RangeReader read_pages, CompressionEffort effort,
+                                      std::optional<double> expected_fraction);
 
 /// The table in the first block of a compressed stripe.
 class UnitTable {

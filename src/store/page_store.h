@@ -6,11 +6,21 @@
 
 #include "base/buffer.h"
 #include "base/future.h"
+#include "base/range_reader.h"
 #include "store/location.h"
 
 namespace floe {
 
 class ArenaAllocator;
+
+/// Runs `consumer` on some pages, as PageMapping::consume_frames does.
+using PageSource = Function<Future<>(ByteConsumer consumer)>;
+
+struct StripeContents {
+  /// The pages, or the result of PageStore::compress_pages for them.
+  Buffer bytes;
+  bool is_compressed = false;
+};
 
 /// Durable, immutable storage of pages: the part of the Store that coherence uses.
 class PageStore {
@@ -42,6 +52,14 @@ class PageStore {
   virtual Future<std::optional<Buffer>> compress_pages(Buffer /*pages*/,
                                                        std::shared_ptr<ArenaAllocator> /*allocator*/) {
     return std::optional<Buffer>();
+  }
+  /// Whether compression is enabled, and has made recent stripes smaller.
+  virtual bool expects_compression() const { return false; }
+  /// Like `compress_pages`, for the `page_count` pages of `source`, which it calls at once. It copies them only if they
+  /// do not compress. Requires `expects_compression`.
+  virtual Future<StripeContents> compress_source(uint64_t /*page_count*/, PageSource /*source*/,
+                                                 std::shared_ptr<ArenaAllocator> /*allocator*/) {
+    return make_error(ErrorCode::kInvalidArgument, "this store does not compress pages");
   }
   /// `write_stripe` for the `blocks` that `compress_pages` has returned for `page_count` pages.
   virtual Future<wire::Location> write_compressed_stripe(Buffer /*blocks*/, uint64_t /*page_count*/) {

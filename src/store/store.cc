@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kMaxInlineBlobSize = 2048;
 constexpr size_t kBlobReadAheadStripeCount = 4;
+/// One stripe that compresses to half, after any others, raises the ratio above this.
+constexpr double kMinExpectedRatio = 1.125;
 /// Below the silence after which a verification gives up on a holder, by the time of about one ping.
 constexpr Duration kRetriedHolderSilence = 6s;
 
@@ -162,6 +164,16 @@ Future<wire::Location> Store::write_stripe(Buffer pages) {
 
 Future<std::optional<Buffer>> Store::compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator) {
   return components_->writer.compress_pages(std::move(pages), std::move(allocator));
+}
+
+bool Store::expects_compression() const {
+  const store::StripeCompressor* const compressor = components_->writer.find_compressor();
+  return compressor != nullptr && compressor->get_ratio() >= kMinExpectedRatio;
+}
+
+Future<StripeContents> Store::compress_source(uint64_t page_count, PageSource source,
+                                              std::shared_ptr<ArenaAllocator> allocator) {
+  return components_->writer.find_compressor()->compress_source(page_count, std::move(source), std::move(allocator));
 }
 
 Future<wire::Location> Store::write_compressed_stripe(Buffer blocks, uint64_t page_count) {

@@ -60,6 +60,9 @@ class Store : public PageStore, public AsyncScope {
   Future<> wait_for_write_capacity() override;
   Future<wire::Location> write_stripe(Buffer pages) override;
   Future<std::optional<Buffer>> compress_pages(Buffer pages, std::shared_ptr<ArenaAllocator> allocator) override;
+  bool expects_compression() const override;
+  Future<StripeContents> compress_source(uint64_t page_count, PageSource source,
+                                         std::shared_ptr<ArenaAllocator> allocator) override;
   Future<wire::Location> write_compressed_stripe(Buffer blocks, uint64_t page_count) override;
   Future<Buffer> read_pages(wire::Location first, uint32_t page_count) override;
   void expedite_reads(uint64_t stripe_id) override;

@@ -22,6 +22,18 @@ double get_cost(CompressionEffort effort) {
   return effort == CompressionEffort::kThorough ? kThoroughCost : effort == CompressionEffort::kFast ? 1 : 0;
 }
 
+Buffer allocate_buffer(const std::shared_ptr<ArenaAllocator>& allocator, size_t size) {
+  return allocator ? allocator->allocate_buffer(size) : Buffer::allocate_aligned(size);
+}
+
+std::optional<Buffer> move_to_arena(std::optional<Buffer> blocks, const std::shared_ptr<ArenaAllocator>& allocator) {
+  if (allocator && blocks && !blocks->empty()) {
+    const Buffer source = std::exchange(*blocks, allocator->allocate_buffer(blocks->size()));
+    std::ranges::copy(source.span(), blocks->data());
+  }
+  return blocks;
+}
+
 }  // namespace
 
 double StripeCompressor::estimate_seconds(double byte_count, CompressionEffort effort) const {
@@ -64,38 +76,67 @@ Future<std::optional<Buffer>> StripeCompressor::compress_pages_ahead(Buffer page
   co_return std::move(blocks);
 }
 
+Future<StripeContents> StripeCompressor::compress_source(uint64_t page_count, PageSource source,
+                                                         std::shared_ptr<ArenaAllocator> allocator) {
+  const size_t size = page_count * kPageSize;
+  const Compression compression = begin_compression(size, CompressionEffort::kFast);
+  const auto contents = std::make_shared<StripeContents>();
+  ByteConsumer compress = [size, compression, contents, allocator = std::move(allocator)](RangeReader read_pages) {
+    if (std::optional<Buffer> blocks = move_to_arena(
+            compress_stripe(size, read_pages, compression.effort, compression.expected_fraction), allocator)) {
+      *contents = {.bytes = *std::move(blocks), .is_compressed = true};
+    } else {
+      contents->bytes = allocate_buffer(allocator, size);
+      read_pages(0, contents->bytes.span());
+    }
+  };
+  ++pending_ahead_count_;
+  co_await source(std::move(compress));
+  --pending_ahead_count_;
+  end_compression(compression, contents->bytes.size());
+  co_return std::move(*contents);
+}
+
 Future<std::optional<Buffer>> StripeCompressor::run_compression(Buffer pages, CompressionEffort effort,
                                                                 std::shared_ptr<ArenaAllocator> allocator) {
   const uint64_t byte_count = pages.size();
+  const Compression compression = begin_compression(byte_count, effort);
+  auto compress = [pages = std::move(pages), compression,
+                   allocator = std::move(allocator)]() -> Result<std::optional<Buffer>> {
+    return move_to_arena(compress_stripe(pages, compression.effort, compression.expected_fraction), allocator);
+  };
+  std::optional<Buffer> blocks = co_await compute_.run_if_large<std::optional<Buffer>>(byte_count, std::move(compress));
+  end_compression(compression, blocks ? blocks->size() : byte_count);
+  co_return std::move(blocks);
+}
+
+StripeCompressor::Compression StripeCompressor::begin_compression(uint64_t byte_count, CompressionEffort effort) {
   const auto size = static_cast<double>(byte_count);
   const double estimated_seconds = estimate_seconds(size, effort);
   pending_seconds_ += estimated_seconds;
-  const double stripes_per_thread =
-      std::max(1.0, static_cast<double>(++pending_count_) / static_cast<double>(compute_.get_thread_limit()));
-  const TimePoint start = clock_.now();
-  const std::optional<double> expected_fraction = has_sample_ ? std::optional(stored_fraction_) : std::nullopt;
-  auto compress = [pages = std::move(pages), effort, expected_fraction,
-                   allocator = std::move(allocator)]() -> Result<std::optional<Buffer>> {
-    std::optional<Buffer> blocks = compress_stripe(pages, effort, expected_fraction);
-    if (allocator && blocks && !blocks->empty()) {
-      const Buffer source = std::exchange(*blocks, allocator->allocate_buffer(blocks->size()));
-      std::ranges::copy(source.span(), blocks->data());
-    }
-    return blocks;
-  };
-  std::optional<Buffer> blocks = co_await compute_.run_if_large<std::optional<Buffer>>(byte_count, std::move(compress));
-  --pending_count_;
-  pending_seconds_ -= estimated_seconds;
+  ++pending_count_;
+  return {.byte_count = size,
+          .effort = effort,
+          .expected_fraction = has_sample_ ? std::optional(stored_fraction_) : std::nullopt,
+          .estimated_seconds = estimated_seconds,
+          .stripes_per_thread =
+              std::max(1.0, static_cast<double>(pending_count_) / static_cast<double>(compute_.get_thread_limit())),
+          .start_time = clock_.now()};
+}
 
+void StripeCompressor::end_compression(const Compression& compression, size_t stored_size) {
+  --pending_count_;
+  pending_seconds_ -= compression.estimated_seconds;
   // Zero pages take no time and no space, which says nothing of the next stripe.
-  if (effort != CompressionEffort::kZeroPagesOnly && !(blocks && blocks->empty())) {
-    const double weight = kStripeWeight * std::min(1.0, size / kFullWeightSize);
-    const double seconds = to_seconds(clock_.now() - start) / stripes_per_thread;
-    fast_seconds_per_byte_ = std::lerp(fast_seconds_per_byte_, seconds / get_cost(effort) / size, weight);
-    has_sample_ = true;
-    stored_fraction_ = std::lerp(stored_fraction_, blocks ? static_cast<double>(blocks->size()) / size : 1, weight);
+  if (compression.effort == CompressionEffort::kZeroPagesOnly || stored_size == 0) {
+    return;
   }
-  co_return std::move(blocks);
+  const double size = compression.byte_count;
+  const double weight = kStripeWeight * std::min(1.0, size / kFullWeightSize);
+  const double seconds = to_seconds(clock_.now() - compression.start_time) / compression.stripes_per_thread;
+  fast_seconds_per_byte_ = std::lerp(fast_seconds_per_byte_, seconds / get_cost(compression.effort) / size, weight);
+  has_sample_ = true;
+  stored_fraction_ = std::lerp(stored_fraction_, static_cast<double>(stored_size) / size, weight);
 }
 
 }  // namespace floe::store

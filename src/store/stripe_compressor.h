@@ -7,6 +7,7 @@
 #include "base/discardable_memory.h"
 #include "env/clock.h"
 #include "env/compute_pool.h"
+#include "store/page_store.h"
 #include "store/unit_codec.h"
 
 namespace floe::store {
@@ -30,8 +31,24 @@ class StripeCompressor : public AsyncScope {
   Future<std::optional<Buffer>> compress_pages(Buffer pages, Path path);
   /// The same for a stripe that will be written later, in memory from `allocator` unless that is null.
   Future<std::optional<Buffer>> compress_pages_ahead(Buffer pages, std::shared_ptr<ArenaAllocator> allocator);
+  /// See PageStore::compress_source.
+  Future<StripeContents> compress_source(uint64_t page_count, PageSource source,
+                                         std::shared_ptr<ArenaAllocator> allocator);
 
  private:
+  /// A stripe on the compute pool.
+  struct Compression {
+    double byte_count = 0;
+    CompressionEffort effort = CompressionEffort::kFast;
+    std::optional<double> expected_fraction;
+    double estimated_seconds = 0;
+    double stripes_per_thread = 1;
+    TimePoint start_time;
+  };
+
+  Compression begin_compression(uint64_t byte_count, CompressionEffort effort);
+  /// `stored_size` is that of the blocks, or of the pages if they did not compress.
+  void end_compression(const Compression& compression, size_t stored_size);
   Future<std::optional<Buffer>> run_compression(Buffer pages, CompressionEffort effort,
                                                 std::shared_ptr<ArenaAllocator> allocator);
   /// The time that one thread needs.
@@ -46,7 +63,7 @@ class StripeCompressor : public AsyncScope {
   // The stripes on the compute pool, and the sum of their estimated times.
   size_t pending_count_ = 0;
   double pending_seconds_ = 0;
-  size_t pending_ahead_count_ = 0;  ///< The part of `pending_count_` from `compress_pages_ahead`.
+  size_t pending_ahead_count_ = 0;  ///< The part of `pending_count_` that will be written later.
 };
 
 }  // namespace floe::store

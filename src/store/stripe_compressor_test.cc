@@ -1,6 +1,7 @@
 #include "store/stripe_compressor.h"
 
 #include "store/cluster_expectations.h"
+#include "store/compressed_stripe.h"
 #include "store/sample_pages.h"
 
 namespace floe::store {
@@ -33,6 +34,25 @@ TEST(StripeCompressorTest, StripesThatAreCompressedAheadMakeNoStripeOfACheckpoin
   EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 10e9, .may_tasks_run = true}),
             CompressionEffort::kFast);
   EXPECT_EQ(compressor.choose_effort(pages.size(), {.bytes_per_second = 10e9}), CompressionEffort::kZeroPagesOnly);
+}
+
+TEST(StripeCompressorTest, SourceGivesTheBlocksOfItsPagesOrElseACopy) {
+  for (const Buffer& pages : {make_mixed_pages(1003, 1), make_mixed_pages(5, 2), make_pages(100, PageKind::kZero),
+                              make_pages(300, PageKind::kRandom)}) {
+    sim::SimulatedWorld world(1);
+    StripeCompressor compressor(world.get_machine(0).clock, world.get_machine(0).compute);
+    PageSource source = [&pages](ByteConsumer consumer) -> Future<> {
+      consumer([&pages](size_t offset, std::span<std::byte> destination) {
+        std::ranges::copy(pages.slice(offset, destination.size()).span(), destination.begin());
+      });
+      return Ok{};
+    };
+    const StripeContents contents =
+        *world.scheduler.run_until_ready(compressor.compress_source(pages.size() / kPageSize, std::move(source), {}));
+    const std::optional<Buffer> expected_blocks = compress_stripe(pages, CompressionEffort::kFast);
+    EXPECT_EQ(contents.is_compressed, expected_blocks.has_value());
+    EXPECT_TRUE(contents.bytes.as_text() == expected_blocks.value_or(pages).as_text());
+  }
 }
 
 TEST(StripeCompressorTest, CompressedStripesSurviveLostDisksARecodingAndASweep) {

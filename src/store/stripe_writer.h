@@ -34,6 +34,8 @@ class StripeWriter : public AsyncScope {
     on_written_ = std::move(observer);
   }
   void set_compression_enabled(bool is_enabled) { is_compression_enabled_ = is_enabled; }
+  /// Returns null if compression is disabled.
+  StripeCompressor* find_compressor() { return is_compression_enabled_ ? &compressor_ : nullptr; }
   /// In stored bytes.
   uint64_t get_full_stripe_size() const;
   /// The pages that are expected to make a full stripe.

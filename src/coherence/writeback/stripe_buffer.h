@@ -5,20 +5,20 @@
 
 #include "base/future.h"
 #include "env/page_mapping.h"
+#include "store/page_store.h"
 
 namespace floe {
 
 /// The copies of the pages of one future stripe. The compute pool makes them.
 class StripeBuffer {
  public:
-  struct Contents {
-    /// The pages, or the result of PageStore::compress_pages for them.
-    Buffer bytes;
-    bool is_compressed = false;
-  };
+  using Contents = StripeContents;
 
   /// `storage` is whole, aligned pages.
   explicit StripeBuffer(Buffer storage) : data_(std::move(storage)), capacity_(data_.size() / kPageSize) {}
+  /// A full buffer of `runs`, which have `page_count` pages. `set_contents` must follow.
+  StripeBuffer(std::vector<PageRun> runs, uint64_t page_count)
+      : capacity_(page_count), page_count_(page_count), runs_(std::move(runs)) {}
 
   uint64_t get_page_count() const { return page_count_; }
   uint64_t get_free_count() const { return capacity_ - page_count_; }

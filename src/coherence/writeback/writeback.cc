@@ -33,6 +33,8 @@ constexpr size_t kMaxCopiedBatchCount = 4;
 Writeback::Writeback(Clock& clock, LocalPages& pages, PageStore& store, Function<void(PageIndex)> on_clean)
     : clock_(clock), pages_(pages), store_(store), on_clean_(std::move(on_clean)) {
   pages_.dirty.set_pressure_handler([this] { handle_pressure(); });
+  pages_.mapping.set_stall_handler(
+      [this, lifetime = get_lifetime()] { return lifetime.expired() ? nullptr : pages_.write_stalls.begin_stall(); });
   submit_batches().detach();
 }
 

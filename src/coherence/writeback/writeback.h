@@ -48,7 +48,8 @@ constexpr uint64_t get_high_watermark(uint64_t credit_count) {
 ///
 /// An *image* is the copy of a captured page that is made before the page changes or leaves. Images take frames and
 /// disk space, but no credit until they enter a batch: a freeze abandons the capture first, which frees them.
-/// If frames are short, images that wait behind many others are compressed, and take only the frames of their blocks.
+/// Images that wait behind many others are compressed, and take only the frames of their blocks: those of a bulk writer
+/// straight from the frames, and others after their copy, if frames are short.
 ///
 /// writeback_capture.cc has the members that concern captures and images.
 class Writeback : public AsyncScope {
@@ -178,7 +179,14 @@ class Writeback : public AsyncScope {
 
   /// Makes images of the captured pages of `range`, and returns their number. It charges no credit.
   uint64_t make_images(PageRun range);
+  /// Makes whole stripes of compressed images, of the captured pages from `range` on, while those are worthwhile.
+  void make_compressed_images(PageRun range);
+  bool can_prepare_images(uint64_t page_count) const;
+  bool has_image_backlog() const { return capture_->image_count >= pages_.mapping.get_slice_page_count(); }
   ImageStripe create_image_stripe();
+  /// Releases the frames that `contents` does not need of those of the `image_count` images of a stripe.
+  Future<StripeBuffer::Contents> release_saved_frames(uint64_t stripe_number, uint64_t image_count,
+                                                      Future<StripeBuffer::Contents> contents);
   Future<StripeBuffer::Contents> compress_images(uint64_t stripe_number, uint64_t image_count,
                                                  Future<StripeBuffer::Contents> copies);
   /// Returns null if the stripe has entered a batch, or its capture has ended.

@@ -105,9 +105,14 @@ uint64_t Writeback::get_uncharged_image_count() const {
   return capture_ && !capture_->images_take_credit ? capture_->image_count : 0;
 }
 
+bool Writeback::can_prepare_images(uint64_t page_count) const {
+  return capture_ && !capture_->images_take_credit && get_free_space_count() >= 2 * page_count &&
+         pages_.frames.get_available() >= page_count + pages_.frames.get_limit() / 16;
+}
+
 void Writeback::prepare_images(PageRun range) {
-  if (!capture_ || capture_->images_take_credit || get_free_space_count() < 2 * range.count ||
-      pages_.frames.get_available() < range.count + pages_.frames.get_limit() / 16) {
+  make_compressed_images(range);
+  if (!can_prepare_images(range.count)) {
     return;
   }
   for (const PageRun run : pages_.captured_pages.find_runs(range)) {
@@ -115,6 +120,44 @@ void Writeback::prepare_images(PageRun range) {
   }
   if (make_images(range) > 0) {
     count_probe<"coherence.images_prepared">();
+    update_dirty_limit();
+  }
+}
+
+// Each captured page is compressed once in any case, so the pages beyond `range` cost only the memory of their blocks.
+void Writeback::make_compressed_images(PageRun range) {
+  while (capture_ && has_image_backlog() && pages_.captured_pages.contains_any(range) && store_.expects_compression()) {
+    const uint64_t page_count = store_.get_stripe_capacity();
+    if (pages_.captured_pages.size() < page_count || !can_prepare_images(page_count)) {
+      return;
+    }
+    count_probe<"coherence.images_compressed">();
+    const uint64_t final_count = pages_.captured_pages.size() - page_count;
+    std::vector<PageRun> runs = pages_.captured_pages.erase_first(page_count, range.first);
+    for (const PageRun run : pages_.captured_pages.erase_first(pages_.captured_pages.size() - final_count)) {
+      append_run(runs, run);
+    }
+    for (const PageRun run : runs) {
+      capture_->unchanged_pages.insert(run);
+    }
+    capture_->image_count += page_count;
+    image_frame_count_ += page_count;
+
+    // A stripe that is not full stays the last one, so that later images fill it.
+    std::deque<ImageStripe>& images = capture_->images;
+    ImageStripe* stripe = &images.emplace_back(ImageStripe{
+        .buffer = StripeBuffer(runs, page_count), .number = image_stripe_count_++, .frame_count = page_count});
+    if (ImageStripe& previous = images[images.size() - 2]; previous.buffer.get_free_count() > 0) {
+      std::swap(previous, *stripe);
+      std::swap(previous.number, stripe->number);
+      stripe = &previous;
+    }
+    PageSource source = [this, runs = std::move(runs)](ByteConsumer consumer) {
+      return pages_.mapping.consume_frames(runs, std::move(consumer));
+    };
+    pages_.frames.charge(page_count);
+    stripe->buffer.set_contents(release_saved_frames(
+        stripe->number, page_count, store_.compress_source(page_count, std::move(source), capture_->allocator)));
     update_dirty_limit();
   }
 }
@@ -152,7 +195,9 @@ uint64_t Writeback::make_images(PageRun range) {
     capture_->image_count += page_count;
     stripe.frame_count += page_count;
     if (stripe.is_compressed_when_full && buffer.get_free_count() == 0) {
-      buffer.set_contents(compress_images(stripe.number, buffer.get_page_count(), buffer.take_contents()));
+      const uint64_t count = buffer.get_page_count();
+      buffer.set_contents(
+          release_saved_frames(stripe.number, count, compress_images(stripe.number, count, buffer.take_contents())));
     }
   }
   return image_count;
@@ -168,8 +213,8 @@ Writeback::ImageStripe Writeback::create_image_stripe() {
   // not yet durable had a raw image, which neither new images nor their compression change.
   const uint64_t max_frame_count = pages_.frames.get_used() - image_frame_count_ + capture.remaining_count;
   const bool is_memory_short = max_frame_count > pages_.frames.get_limit() - pages_.frames.get_limit() / 8;
-  const bool is_compressed = is_memory_short && capture.image_count >= pages_.mapping.get_slice_page_count() &&
-                             capture.raw_stripe_count == 0 && compressing_image_count_ < kMaxCompressingImageCount;
+  const bool is_compressed = is_memory_short && has_image_backlog() && capture.raw_stripe_count == 0 &&
+                             compressing_image_count_ < kMaxCompressingImageCount;
   capture.raw_stripe_count -= capture.raw_stripe_count > 0 ? 1 : 0;
   const size_t size = store_.get_stripe_capacity() * kPageSize;
   return {.buffer = StripeBuffer(capture.allocator && !is_compressed ? capture.allocator->allocate_buffer(size)
@@ -187,20 +232,25 @@ Future<StripeBuffer::Contents> Writeback::compress_images(uint64_t stripe_number
     blocks = co_await store_.compress_pages(contents.bytes, capture_->allocator);
   }
   compressing_image_count_ -= image_count;
-  ImageStripe* const stripe = find_image_stripe(stripe_number);
   if (!blocks) {
-    if (stripe != nullptr) {
+    if (find_image_stripe(stripe_number) != nullptr) {
       capture_->raw_stripe_count += kRawStripesAfterFailure;
     }
     co_return std::move(contents);
   }
   count_probe<"coherence.images_compressed">();
-  if (stripe != nullptr) {
-    const uint64_t saved_count = image_count - std::min(image_count, count_pages(blocks->size()));
+  co_return StripeBuffer::Contents{.bytes = *std::move(blocks), .is_compressed = true};
+}
+
+Future<StripeBuffer::Contents> Writeback::release_saved_frames(uint64_t stripe_number, uint64_t image_count,
+                                                               Future<StripeBuffer::Contents> contents) {
+  StripeBuffer::Contents result = co_await std::move(contents);
+  if (ImageStripe* const stripe = find_image_stripe(stripe_number)) {
+    const uint64_t saved_count = image_count - std::min(image_count, count_pages(result.bytes.size()));
     stripe->frame_count -= saved_count;
     release_image_frames(saved_count);
   }
-  co_return StripeBuffer::Contents{.bytes = *std::move(blocks), .is_compressed = true};
+  co_return std::move(result);
 }
 
 Writeback::ImageStripe* Writeback::find_image_stripe(uint64_t stripe_number) {

@@ -64,6 +64,18 @@ void copy_frames(Transfer transfer, int file, uint64_t offset, std::span<std::by
   }
 }
 
+/// Copies the bytes at `offset` of the concatenation of `runs` into `destination`.
+void read_runs(int file, std::span<const PageRun> runs, size_t offset, std::span<std::byte> destination) {
+  for (const PageRun run : runs) {
+    const size_t skipped_size = std::min(offset, run.get_byte_count());
+    const size_t size = std::min(destination.size(), run.get_byte_count() - skipped_size);
+    copy_frames(::pread, file, run.first * kPageSize + skipped_size, destination.first(size));
+    offset -= skipped_size;
+    destination = destination.subspan(size);
+  }
+  FLOE_CHECK(destination.empty(), "{} bytes lie past the end of {} runs", destination.size(), runs.size());
+}
+
 void call_fallocate(int file, int mode, PageRun run) {
   const auto offset = static_cast<off_t>(run.first * kPageSize);
   const auto size = static_cast<off_t>(run.get_byte_count());
@@ -160,6 +172,7 @@ class FrameFile::Operation {
 
   bool is_complete() const { return is_complete_; }
   bool delays(PageRun run, Access access) const { return !is_complete_ && conflicts_with(run, access); }
+  bool is_consuming(PageRun run) const { return is_consumer && delays(run, Access::kWrite); }
   uint64_t get_buffered_page_count() const { return buffered_page_count_; }
 
   bool conflicts_with(PageRun run, Access access) const {
@@ -180,6 +193,7 @@ class FrameFile::Operation {
 
   /// For the event loop. Notified once the compute pool has completed the operation.
   Condition completed;
+  bool is_consumer = false;  ///< For the event loop.
 
  private:
   std::vector<PageRun> runs_;
@@ -280,21 +294,33 @@ void FrameFile::read(uint64_t offset, std::span<std::byte> destination) {
   });
 }
 
-Future<> FrameFile::copy(std::vector<PageRun> runs, Buffer destination) {
-  for (const PageRun run : std::exchange(runs, {})) {
+std::vector<PageRun> FrameFile::prepare_read(const std::vector<PageRun>& runs) {
+  std::vector<PageRun> file_runs;
+  for (const PageRun run : runs) {
     for (const PageRun file_run : find_file_runs(run)) {
       complete_operations(file_run, Access::kRead);
-      runs.push_back(file_run);
+      file_runs.push_back(file_run);
     }
   }
-  auto copy_runs = [file = file_.get(), runs, destination = std::move(destination)] {
-    size_t offset = 0;
-    for (const PageRun run : runs) {
-      copy_frames(::pread, file, run.first * kPageSize, destination.slice(offset, run.get_byte_count()).span());
-      offset += run.get_byte_count();
-    }
+  return file_runs;
+}
+
+Future<> FrameFile::copy(const std::vector<PageRun>& runs, Buffer destination) {
+  std::vector<PageRun> file_runs = prepare_read(runs);
+  auto copy_runs = [file = file_.get(), file_runs, destination = std::move(destination)] {
+    read_runs(file, file_runs, 0, destination.span());
   };
-  return submit(std::make_shared<Operation>(std::move(runs), Access::kRead, std::move(copy_runs)));
+  return submit(std::make_shared<Operation>(std::move(file_runs), Access::kRead, std::move(copy_runs)));
+}
+
+Future<> FrameFile::consume(const std::vector<PageRun>& runs, ByteConsumer consumer) {
+  std::vector<PageRun> file_runs = prepare_read(runs);
+  auto consume_runs = [file = file_.get(), file_runs, consumer = std::move(consumer)]() mutable {
+    consumer([&](size_t offset, std::span<std::byte> destination) { read_runs(file, file_runs, offset, destination); });
+  };
+  auto operation = std::make_shared<Operation>(std::move(file_runs), Access::kRead, std::move(consume_runs));
+  operation->is_consumer = true;
+  return submit(std::move(operation));
 }
 
 void FrameFile::punch_hole(PageRun run) {
@@ -379,15 +405,27 @@ bool FrameFile::has_pending_operations(PageRun run, Access access) const {
   return std::ranges::any_of(operations_, [&](const auto& operation) { return operation->delays(run, access); });
 }
 
-Future<> FrameFile::wait_for_writes(PageRun run) {
-  std::vector<Future<>> writes;
+Future<> FrameFile::wait_for_operations(auto is_awaited) {
+  std::vector<Future<>> completions;
   for (const std::shared_ptr<Operation>& operation : operations_) {
-    if (operation->delays(run, Access::kRead)) {
-      writes.push_back(operation->completed.wait());
+    if (is_awaited(*operation)) {
+      completions.push_back(operation->completed.wait());
     }
   }
-  co_await wait_for_all(std::move(writes));
+  co_await wait_for_all(std::move(completions));
   co_return Ok{};
+}
+
+Future<> FrameFile::wait_for_writes(PageRun run) {
+  return wait_for_operations([run](const Operation& operation) { return operation.delays(run, Access::kRead); });
+}
+
+bool FrameFile::has_pending_consumers(PageRun run) const {
+  return std::ranges::any_of(operations_, [run](const auto& operation) { return operation->is_consuming(run); });
+}
+
+Future<> FrameFile::wait_for_consumers(PageRun run) {
+  return wait_for_operations([run](const Operation& operation) { return operation.is_consuming(run); });
 }
 
 void FrameFile::submit_write(PageRun run, uint64_t offset, Buffer source) {

@@ -10,6 +10,7 @@
 #include "base/page_set.h"
 #include "base/pages.h"
 #include "base/pipe.h"
+#include "base/range_reader.h"
 #include "base/result.h"
 #include "env/compute_pool.h"
 #include "linux/mapping/frame_window.h"
@@ -50,7 +51,9 @@ class FrameFile {
   void clear_in_background(PageRun run);
   void read(uint64_t offset, std::span<std::byte> destination);
   /// Copies the present contents of `runs` into `destination`.
-  Future<> copy(std::vector<PageRun> runs, Buffer destination);
+  Future<> copy(const std::vector<PageRun>& runs, Buffer destination);
+  /// Lets `consumer` read the concatenation of the present contents of `runs`.
+  Future<> consume(const std::vector<PageRun>& runs, ByteConsumer consumer);
   /// Frees the frames of `run`, and removes them from all page tables.
   void punch_hole(PageRun run);
   /// Removes the frames of `run` from all page tables, and keeps their contents, with every store up to the removal.
@@ -70,6 +73,9 @@ class FrameFile {
   bool has_pending_operations(PageRun run, Access access) const;
   /// Completes once every earlier write to `run` has taken effect.
   Future<> wait_for_writes(PageRun run);
+  /// These concern the earlier calls of `consume` that overlap `run`, which take longer than other operations.
+  bool has_pending_consumers(PageRun run) const;
+  Future<> wait_for_consumers(PageRun run);
 
  private:
   class Operation;
@@ -78,6 +84,9 @@ class FrameFile {
   /// at `offset` of the space. The other private methods take pages and offsets of the file.
   void for_each_part(uint64_t offset, uint64_t size, auto visit) const;
   std::vector<PageRun> find_file_runs(PageRun run) const;
+  /// Returns the file runs of `runs`, once no earlier write to them is pending.
+  std::vector<PageRun> prepare_read(const std::vector<PageRun>& runs);
+  Future<> wait_for_operations(auto is_awaited);
   /// Moves the frames that `run` has to `destination`, which is `run.first` or starts a hole.
   void move_frames(PageRun run, PageIndex destination);
   /// `source` is empty for an allocation.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <future>
 #include <random>
 #include <vector>
 
@@ -46,6 +47,45 @@ TEST_F(FrameFileTest, CopyHasTheContentsAtItsCall) {
   for (size_t index = 0; index < copies.size(); ++index) {
     EXPECT_EQ(std::ranges::count(copies[index].span(), static_cast<std::byte>(index)), kSize) << "copy " << index;
   }
+}
+
+TEST_F(FrameFileTest, ConsumerReadsTheContentsAtItsCallAcrossRunsAndHiddenFrames) {
+  constexpr size_t kPartSize = 64 * kPageSize;
+  static constexpr size_t kReadSize = 3 * kPageSize;
+  std::vector<Buffer> copies;
+  std::vector<Future<>> completions;
+  file->allocate({0, 192});
+  file->hide_frames({10, 20});
+  for (uint8_t index = 0; index < 100; ++index) {
+    for (size_t part = 0; part < 3; ++part) {
+      file->write(part * kPartSize, make_buffer(kPartSize, static_cast<std::byte>(index + part)));
+    }
+    ByteConsumer copy = [destination = copies.emplace_back(Buffer::allocate(2 * kPartSize))](RangeReader read_bytes) {
+      for (size_t offset = 0; offset < destination.size(); offset += kReadSize) {
+        read_bytes(offset, destination.span().subspan(offset, std::min(kReadSize, destination.size() - offset)));
+      }
+    };
+    completions.push_back(file->consume({{128, 64}, {0, 64}}, std::move(copy)));
+    EXPECT_FALSE(file->has_pending_consumers({64, 64}));
+  }
+  ASSERT_TRUE(loop.run_until_ready(wait_for_all(std::move(completions))));
+  for (size_t index = 0; index < copies.size(); ++index) {
+    EXPECT_EQ(std::ranges::count(copies[index].span().first(kPartSize), static_cast<std::byte>(index + 2)), kPartSize);
+    EXPECT_EQ(std::ranges::count(copies[index].span().last(kPartSize), static_cast<std::byte>(index)), kPartSize);
+  }
+}
+
+TEST_F(FrameFileTest, WaitForAConsumerDoesNotBlockTheEventLoop) {
+  file->allocate({0, 2});
+  std::promise<void> permission;
+  ByteConsumer wait = [permitted = permission.get_future()](RangeReader /*read_bytes*/) { permitted.wait(); };
+  file->consume({{1, 1}}, std::move(wait)).detach();
+  EXPECT_TRUE(file->has_pending_consumers({0, 2}));
+  Future<> completion = file->wait_for_consumers({0, 2});
+  EXPECT_FALSE(completion.is_ready());
+  permission.set_value();
+  ASSERT_TRUE(loop.run_until_ready(std::move(completion)));
+  EXPECT_FALSE(file->has_pending_consumers({0, 2}));
 }
 
 TEST_F(FrameFileTest, OverlappingOperationsTakeEffectInOrder) {

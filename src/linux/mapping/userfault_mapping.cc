@@ -159,7 +159,14 @@ Future<> UserfaultMapping::copy_frames(std::vector<PageRun> runs, Buffer destina
   for (const PageRun run : runs) {
     clear_stale_frames(run);
   }
-  return frames_->copy(std::move(runs), std::move(destination));
+  return frames_->copy(runs, std::move(destination));
+}
+
+Future<> UserfaultMapping::consume_frames(std::vector<PageRun> runs, ByteConsumer consumer) {
+  for (const PageRun run : runs) {
+    clear_stale_frames(run);
+  }
+  return frames_->consume(runs, std::move(consumer));
 }
 
 void UserfaultMapping::allocate_frames(PageRun run) {
@@ -377,9 +384,13 @@ void UserfaultMapping::wait_for_faults(ClientId client) {
 
 void UserfaultMapping::handle_faults(ClientId client) {
   for (const PageFault& fault : page_tables_.at(client)->read_faults()) {
-    // Mapping frames that are still being written would block the event loop.
+    // Mapping frames that are still being written or consumed would block the event loop.
+    const PageRun chunk{get_chunk(fault.page) * kChunkPageCount, kChunkPageCount};
     if (const PageRun run{fault.page, kFaultLookaheadPageCount}; frames_->has_pending_operations(run, Access::kRead)) {
       frames_->wait_for_writes(run).then(guard([this, fault](const Result<>& /*result*/) { queue_fault(fault); }));
+    } else if (fault.access == Access::kWrite && frames_->has_pending_consumers(chunk)) {
+      frames_->wait_for_consumers(chunk).then(
+          guard([this, fault, stall = begin_stall_()](const Result<>& /*result*/) { queue_fault(fault); }));
     } else {
       queue_fault(fault);
     }

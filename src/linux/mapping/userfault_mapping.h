@@ -50,6 +50,10 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   void write_frames(uint64_t offset, const Buffer& source) override;
   void read_frames(uint64_t offset, std::span<std::byte> destination) override;
   Future<> copy_frames(std::vector<PageRun> runs, Buffer destination) override;
+  Future<> consume_frames(std::vector<PageRun> runs, ByteConsumer consumer) override;
+  void set_stall_handler(Function<std::shared_ptr<void>()> begin_stall) override {
+    begin_stall_ = std::move(begin_stall);
+  }
   Future<> wait_for_frames(PageRun run) override { return frames_->wait_for_writes(run); }
   void allocate_frames(PageRun run) override;
   void allocate_frames_in_background(std::vector<PageRun> runs) override;
@@ -120,6 +124,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   ClientLock client_lock_;
   Generation generation_ = kAnyGeneration;
   FaultHandler fault_handler_;
+  Function<std::shared_ptr<void>()> begin_stall_ = [] { return nullptr; };
   Function<void(std::optional<Error>)> reset_handler_;
   Function<void(ClientId, const Error&)> disconnect_handler_;
   Function<bool(ClientId)> hangup_predicate_;
