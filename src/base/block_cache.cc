@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/discardable_memory.h"
 #include "base/pages.h"
 
 namespace floe {
@@ -17,6 +18,7 @@ namespace {
 /// A larger block has a mapping of its own.
 constexpr size_t kMaxSharedBlockSize = size_t{16} << 20;
 constexpr size_t kBlockMappingSize = 4 * kMaxSharedBlockSize;
+static_assert(kMaxSharedBlockSize <= DiscardableMemory::kReusedSize);
 constexpr size_t kSizeClassesPerDoubling = 8;
 
 std::span<std::byte> map_huge_pages(size_t size) {
@@ -84,7 +86,10 @@ std::span<std::byte> BlockCache::allocate_block(size_t size) {
     return map_huge_pages(size);
   }
   if (remainder_.size() < size) {
-    unmap_bytes(std::exchange(remainder_, map_huge_pages(kBlockMappingSize)));
+    // An occasional block would take a whole kept mapping each time, which is then unmapped as idle.
+    const bool is_busy = used_size_ + cached_size_ >= DiscardableMemory::kReusedSize;
+    const std::span<std::byte> kept_bytes = is_busy ? DiscardableMemory::take_kept_memory() : std::span<std::byte>();
+    unmap_bytes(std::exchange(remainder_, kept_bytes.empty() ? map_huge_pages(kBlockMappingSize) : kept_bytes));
   }
   return std::exchange(remainder_, remainder_.subspan(size)).first(size);
 }

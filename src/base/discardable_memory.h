@@ -19,6 +19,13 @@ class DiscardableMemory {
   /// Memory is kept only while that and all objects of kReusedSize take at most `byte_count`, which is initially 0.
   static void set_reuse_limit(size_t byte_count);
   static size_t get_kept_size();
+  /// Sets the size, initially 0, up to which `prefault_kept_memory` adds to the kept memory.
+  static void set_prefault_target(size_t byte_count);
+  static bool needs_prefault();
+  /// If `needs_prefault`, touches every page of kReusedSize new bytes and keeps them.
+  static void prefault_kept_memory();
+  /// Returns kReusedSize uninitialized bytes of the kept memory, which the caller must unmap, or none.
+  static std::span<std::byte> take_kept_memory();
 
   /// `size` is a multiple of the page size. The bytes are uninitialized, and empty if the kernel refuses the mapping.
   explicit DiscardableMemory(size_t size);

@@ -1,9 +1,15 @@
 #include "base/discardable_memory.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <vector>
+
+#include "base/block_cache.h"
+#include "base/pages.h"
 
 namespace floe {
 namespace {
@@ -28,6 +34,50 @@ TEST(DiscardableMemoryTest, KeepsMemoryForReuseWithinTheLimit) {
   EXPECT_EQ(DiscardableMemory::get_kept_size(), 2 * kSize);
   DiscardableMemory::set_reuse_limit(0);
   EXPECT_EQ(DiscardableMemory::get_kept_size(), 0);
+}
+
+TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAtTheLimit) {
+  constexpr size_t kSize = DiscardableMemory::kReusedSize;
+  const auto prefault_repeatedly = [] {
+    for (int index = 0; index < 5; ++index) {
+      DiscardableMemory::prefault_kept_memory();
+    }
+    EXPECT_FALSE(DiscardableMemory::needs_prefault());
+    return DiscardableMemory::get_kept_size();
+  };
+  DiscardableMemory::set_reuse_limit(3 * kSize);
+  EXPECT_EQ(prefault_repeatedly(), 0);
+  DiscardableMemory::set_prefault_target(2 * kSize);
+  EXPECT_EQ(prefault_repeatedly(), 2 * kSize);
+  {
+    const DiscardableMemory first_object(kSize);
+    const DiscardableMemory second_object(kSize);
+    EXPECT_EQ(prefault_repeatedly(), kSize);
+  }
+  DiscardableMemory::set_prefault_target(0);
+  DiscardableMemory::set_reuse_limit(0);
+}
+
+TEST(DiscardableMemoryTest, PrefaultedMemoryIsResidentAndServesABusyBlockCache) {
+  constexpr size_t kSize = DiscardableMemory::kReusedSize;
+  DiscardableMemory::set_reuse_limit(kSize);
+  DiscardableMemory::set_prefault_target(kSize);
+  DiscardableMemory::prefault_kept_memory();
+  BlockCache cache(0);
+  std::vector<std::span<std::byte>> blocks{cache.allocate_block(kSize / 2)};
+  EXPECT_EQ(DiscardableMemory::get_kept_size(), kSize);
+  while (blocks.size() < 8 && DiscardableMemory::get_kept_size() > 0) {
+    blocks.push_back(cache.allocate_block(kSize / 2));
+  }
+  std::vector<unsigned char> residency(kSize / 2 / kPageSize);
+  ASSERT_EQ(::mincore(blocks.back().data(), kSize / 2, residency.data()), 0);
+  EXPECT_EQ(std::ranges::count(residency, 1), residency.size());
+  for (const std::span<std::byte> block : blocks) {
+    cache.free_block(block);
+  }
+  cache.release_idle_blocks();
+  DiscardableMemory::set_prefault_target(0);
+  DiscardableMemory::set_reuse_limit(0);
 }
 
 TEST(ArenaAllocatorTest, ArenaIsKeptOnceItsLastBufferIsFreed) {

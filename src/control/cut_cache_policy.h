@@ -21,6 +21,16 @@ inline uint64_t get_cache_capacity(Space& space, const NodeOptions& options) {
   return std::min(spare_count, kVersionCount * space.get_owned_count() / 8 * 9) * kPageSize;
 }
 
+/// The memory that a host touches ahead of its next periodic checkpoint, for the compressed images and then the cache.
+/// New memory costs some virtual machines more than all other work of a checkpoint, and the tasks wait for it. A
+/// larger need is met with new memory, and a surplus serves the following checkpoint.
+inline uint64_t get_prefault_size(uint64_t dirty_count, const NodeOptions& options) {
+  constexpr uint64_t kMinDirtySize = uint64_t{512} << 20;
+  constexpr uint64_t kExpectedRatio = 4;
+  const uint64_t dirty_size = dirty_count * kPageSize;
+  return options.checkpoint_interval != 0s && dirty_size >= kMinDirtySize ? dirty_size / kExpectedRatio : 0;
+}
+
 /// A freeze usually precedes a loss of power, and needs the processors.
 inline StripeCache::Admission get_cache_admission(const wire::DirectiveT& directive) {
   return directive.is_freezing ? StripeCache::Admission::kNone

@@ -214,6 +214,10 @@ void Participant::update_cache_capacity() {
     DiscardableMemory::set_reuse_limit((frame_limit - std::min(frame_limit, space_.get_resident_count())) * kPageSize);
     cache_.set_capacity(get_cache_capacity(space_, options_));
   }
+  const bool is_computing = jobs_.get_task_count() > 0 && get_stop_level(directive_) == StopLevel::kRunning &&
+                            !directive_.is_freezing && directive_.capture_epoch == 0 && !space_.is_loading_pages();
+  DiscardableMemory::set_prefault_target(
+      is_computing ? get_prefault_size(space_.get_writeback().get_unbatched_count(), options_) : 0);
 }
 
 void Participant::update_output_limit(Duration deadline, double reserved_space_fraction) {

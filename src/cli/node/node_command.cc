@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/block_cache.h"
+#include "base/discardable_memory.h"
 #include "base/memory_shortage.h"
 #include "base/signal_blocker.h"
 #include "base/system_error.h"
@@ -124,6 +125,22 @@ void trim_heap_periodically(Timer& timer) {
   });
 }
 
+/// Each call takes up to 0.2 s, so `pool` is not the compute pool. At this pace it fits into the waits of a job's
+/// steps.
+void prefault_memory_periodically(Timer& timer, WorkerPool& pool) {
+  constexpr Duration kPrefaultPeriod = 1s;
+  timer.start(kPrefaultPeriod, [&timer, &pool] {
+    if (DiscardableMemory::needs_prefault()) {
+      pool.run<Ok>([]() -> Result<> {
+            DiscardableMemory::prefault_kept_memory();
+            return Ok{};
+          })
+          .detach();
+    }
+    prefault_memory_periodically(timer, pool);
+  });
+}
+
 /// Ends the process with `exit_code` after kTeardownTimeout. The destructors join threads that may wait for a hung
 /// disk.
 void start_exit_timer(ExitCode exit_code) {
@@ -145,6 +162,9 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   BlockCache::get_instance().set_total_size_limit(options.memory_limit);
   Timer trim_timer(loop);
   trim_heap_periodically(trim_timer);
+  WorkerPool prefault_pool(loop, 1);
+  Timer prefault_timer(loop);
+  prefault_memory_periodically(prefault_timer, prefault_pool);
   std::random_device entropy;
   std::seed_seq seed{entropy(), entropy(), entropy(), entropy()};
   Random random(seed);
