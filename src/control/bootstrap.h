@@ -30,6 +30,7 @@ class Bootstrap : public AsyncScope {
     return formation_.check_absent_controllers(std::move(nodes));
   }
   void set_powered_off_nodes(std::vector<NodeId> nodes) { formation_.set_powered_off_nodes(std::move(nodes)); }
+  std::optional<TimePoint> get_last_grant_time() const { return formation_.get_last_grant_time(); }
   bool lacks_quorum() const { return formation_.lacks_quorum(); }
 
   /// Adds nodes that formation does not wait for, and makes this node attempt it whatever its id.

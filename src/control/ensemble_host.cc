@@ -79,6 +79,10 @@ bool EnsembleHost::has_new_member_exited() const {
   });
 }
 
+Duration EnsembleHost::get_member_downtime() const {
+  return std::ranges::max(ensemble_by_slot_) == 0 ? clock_.now() - member_stop_time_ : 0s;
+}
+
 void EnsembleHost::stop_members() {
   record_store_.set_remote_ensemble(0, {});
   stop_member(0);
@@ -88,6 +92,7 @@ void EnsembleHost::stop_members() {
 void EnsembleHost::stop_member(uint8_t slot) {
   if (std::exchange(ensemble_by_slot_[slot], 0) != 0) {
     metadata_.stop_member(slot);
+    member_stop_time_ = clock_.now();
   }
 }
 

@@ -47,6 +47,8 @@ class EnsembleHost : public AsyncScope {
   bool is_any_member_running() const;
   /// Whether the member of an ensemble that was being formed has exited by itself, or did not start.
   bool has_new_member_exited() const;
+  /// A lower bound on the time for which this node has run no member of any ensemble.
+  Duration get_member_downtime() const;
 
   /// Names a new ensemble of `controllers` in `record`, and completes once it serves.
   Future<ClusterRecord> form_ensemble(ClusterRecord record, std::vector<NodeId> controllers);
@@ -78,6 +80,8 @@ class EnsembleHost : public AsyncScope {
   Replica& replica_;
   RecordStore record_store_;
   std::array<uint64_t, 2> ensemble_by_slot_{};
+  /// The start of this process, with which the members of the previous one had ended, or the last stop of a member.
+  TimePoint member_stop_time_ = clock_.now();
   uint64_t current_ensemble_ = 0;
   /// The ensemble whose local member has failed its last probes, or 0.
   uint64_t unresponsive_ensemble_ = 0;

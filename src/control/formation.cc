@@ -62,6 +62,7 @@ bool Formation::is_within_backoff(std::optional<TimePoint> failure_time) const {
 void Formation::report_faults(wire::ProbeReplyT& reply) const {
   reply.has_failed_disk = has_failed_disk_();
   reply.has_member_exited = is_within_backoff(member_exit_time_);
+  reply.member_downtime_seconds = static_cast<uint32_t>(ensembles_.get_member_downtime() / 1s);
   reply.must_lead_without_disk = must_lead_without_disk();
 }
 
@@ -161,6 +162,7 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
   }
 
   on_quorum();
+  last_grant_time_ = find_last_grant_time(replies);
   ClusterRecord record = make_first_record(replies, term);
   voters = subtract_nodes(list_attached_nodes(record), diskless_voters);
   std::erase_if(voters, [&](NodeId node) { return !replies.contains(node); });
@@ -197,6 +199,20 @@ Future<StoredRecord> Formation::form_leader(ProbeReplies replies, Callback on_qu
     count_probe<"control.formation_without_disk">();
   }
   co_return StoredRecord{std::move(record), revision};
+}
+
+// Promises end the grants of earlier leaders by stopping the voters' etcd members, so the grants ended no later than
+// the last of those members. That fails if other nodes had a majority, as those that the operator has excluded may.
+std::optional<TimePoint> Formation::find_last_grant_time(const ProbeReplies& promises) const {
+  const ClusterRecord& record = replica_.get_record();
+  if (!discovery_.get_absent_nodes().empty() || 2 * count_witnesses(record, promises) <= record.controllers.size()) {
+    return std::nullopt;
+  }
+  Duration downtime = options_.node_timeout;
+  for (const wire::ProbeReplyT& promise : std::views::values(promises)) {
+    downtime = std::min<Duration>(downtime, std::chrono::seconds(promise.member_downtime_seconds));
+  }
+  return clock_.now() - downtime;
 }
 
 std::vector<NodeId> Formation::list_diskless_voters(const ProbeReplies& replies) const {

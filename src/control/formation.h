@@ -34,7 +34,7 @@ class Formation : public AsyncScope {
   /// mark the disk as old, so that a later formation that hears from this node waits for all others. That write is
   /// awaited only if such nodes could start a cluster by themselves.
   Future<> promise_term_without_disk(uint64_t term, size_t failed_disk_count, bool must_mark_disk);
-  /// Sets `has_failed_disk`, `has_member_exited` and `must_lead_without_disk`.
+  /// Sets `has_failed_disk`, `has_member_exited`, `member_downtime_seconds` and `must_lead_without_disk`.
   void report_faults(wire::ProbeReplyT& reply) const;
 
   // The coordinator's part.
@@ -44,6 +44,8 @@ class Formation : public AsyncScope {
   /// `replies` are those of all known nodes. Calls `on_quorum` if they suffice, and otherwise fails with what is
   /// awaited.
   Future<StoredRecord> form_leader(ProbeReplies replies, Callback on_quorum);
+  /// After `form_leader` has succeeded: if known, a time from which no earlier leader could confirm a lease.
+  std::optional<TimePoint> get_last_grant_time() const { return last_grant_time_; }
   /// Whether too many nodes were silent in the last attempt for any wait to end it.
   bool lacks_quorum() const { return quorum_.lacks_quorum(); }
   void clear_quorum_verdict() { quorum_.clear_verdict(); }
@@ -69,6 +71,8 @@ class Formation : public AsyncScope {
   /// Returns the silent ones among the seeds that are no attached members. Fails if one has a record with other
   /// members.
   Future<std::vector<NodeId>> probe_other_seeds();
+  /// `promises` are a quorum, and have all arrived.
+  std::optional<TimePoint> find_last_grant_time(const ProbeReplies& promises) const;
   uint64_t choose_term(const ProbeReplies& replies) const;
   ClusterRecord make_first_record(const ProbeReplies& promises, uint64_t term);
 
@@ -83,6 +87,7 @@ class Formation : public AsyncScope {
   mutable Function<bool()> has_failed_disk_;
   std::vector<NodeId> powered_off_nodes_;
   FormationQuorum quorum_;
+  std::optional<TimePoint> last_grant_time_;
   /// The newest record of all the nodes that answered does not have this node as an attached member.
   bool is_excluded_ = false;
   /// Since when no promise has become durable, although one was requested.

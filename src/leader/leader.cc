@@ -76,6 +76,9 @@ Leader::Leader(const NodeOptions& options, wire::Router& router, wire::FanoutTre
 Future<> Leader::run(StartOptions start) {
   spdlog::info("leading in term {:#x}", context_.get_record().term);
   monitor_.mark_unreachable(start.absent_nodes);
+  if (start.last_grant_time) {
+    leases_.set_last_inherited_grant_time(*start.last_grant_time);
+  }
   absent_nodes_ = start.absent_nodes;
   run_in_background("sending heartbeats", monitor_.run());
   run_in_background("watching the leadership", resign_when_obsolete());

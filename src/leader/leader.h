@@ -26,6 +26,8 @@ class Leader : public AsyncScope {
     std::vector<NodeId> absent_nodes;
     /// False if an election chose this leader.
     bool has_formed = false;
+    /// See Formation::get_last_grant_time.
+    std::optional<TimePoint> last_grant_time;
     /// The operator's request for which this leader was formed.
     std::optional<wire::RestoreRequestT> restore;
   };

@@ -358,6 +358,7 @@ class Node::Components : public AsyncScope {
     }
     Leader::StartOptions start{.absent_nodes = bootstrap_.get_absent_nodes(),
                                .has_formed = has_formed,
+                               .last_grant_time = has_formed ? bootstrap_.get_last_grant_time() : std::nullopt,
                                .restore = has_formed ? restores_.get_formation_request() : std::nullopt};
     leader_->run(std::move(start)).detach();
   }

@@ -314,10 +314,8 @@ Future<> FailurePolicy::check_base_cut() {
   if (parts.empty() || (!base_cut_problem_.empty() && context_.clock.now() < next_check_time_)) {
     co_return Ok{};
   }
-  const size_t silent_count =
-      context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())).size();
-  const VerifyDepth depth =
-      choose_verify_depth(context_.get_record(), silent_count + list_faulty_disks(context_).size());
+  const VerifyDepth depth = choose_verify_depth(
+      context_, context_.monitor.select_unreachable(list_infrastructure_nodes(context_.get_record())));
   Future<> check = check_parts_restorable(*this, context_, store_, parts, {}, depth);
   const Result<> result = co_await check.as_result();
   base_cut_problem_ = result.has_error(ErrorCode::kDataLoss) ? result.error().message : "";

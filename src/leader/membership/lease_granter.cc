@@ -16,11 +16,13 @@ Duration add_skew_margin(Duration lease_time) { return lease_time / 9 * 11; }
 }  // namespace
 
 LeaseGranter::LeaseGranter(const LeaderContext& context, EnsembleHost& ensembles)
-    : context_(context),
-      ensembles_(ensembles),
-      messenger_(context.router, kAnyGeneration),
-      inherited_end_time_(context.clock.now() + add_skew_margin(get_max_lease_time(context.get_record()))) {
+    : context_(context), ensembles_(ensembles), messenger_(context.router, kAnyGeneration) {
+  set_last_inherited_grant_time(context.clock.now());
   messenger_.serve<wire::RenewLeaseRequestT>([this](NodeId node, auto request) { return grant(node, request); });
+}
+
+void LeaseGranter::set_last_inherited_grant_time(TimePoint time) {
+  inherited_end_time_ = time + add_skew_margin(get_max_lease_time(context_.get_record()));
 }
 
 Duration LeaseGranter::get_remaining_time(NodeId node) const {

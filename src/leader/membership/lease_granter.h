@@ -14,6 +14,8 @@ class LeaseGranter : public AsyncScope {
  public:
   LeaseGranter(const LeaderContext& context, EnsembleHost& ensembles);
 
+  /// Every lease of an earlier leader was requested before `time`. Must precede the first grant.
+  void set_last_inherited_grant_time(TimePoint time);
   /// While suspended, as during a restore, no lease is granted.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   /// The time until no client of `node` can access the space without a new grant.

@@ -347,7 +347,7 @@ Future<wire::CutRootT> Restore::load_cut(wire::StoredCutT cut,
   // Pages load on demand, so their absence must be ruled out now.
   progress_ = fmt::format("checking cut {}", cut.id);
   const std::vector<NodeId> lost_disks = list_lost_disks();
-  const VerifyDepth depth = choose_verify_depth(context_.get_record(), lost_disks.size());
+  const VerifyDepth depth = lost_disks.empty() ? VerifyDepth::kIndexes : choose_verify_depth(context_, lost_disks);
   Future<wire::VerifyReplyT> verification = verify_cut(*this, context_, get_store_(), cut, depth);
   const wire::VerifyReplyT verdict = co_await std::move(verification);
   if (!verdict.is_restorable) {

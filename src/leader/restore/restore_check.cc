@@ -5,6 +5,7 @@
 #include "control/quorum.h"
 #include "control/timing.h"
 #include "leader/cuts/retention.h"
+#include "leader/disks/disk_health.h"
 #include "leader/restore/group_rollback.h"
 #include "store/placement.h"
 #include "wire/store.fbs.h"
@@ -174,9 +175,12 @@ Future<> request_fragment_service(wire::Router& router, const ClusterRecord& rec
 }
 
 // With no parity left, one corrupt fragment makes a page depend on a disk that may be only late or unmounted.
-VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_count) {
-  return lost_disk_count > 0 && lost_disk_count >= get_redundancy(*record.placement) ? VerifyDepth::kChecksums
-                                                                                     : VerifyDepth::kIndexes;
+// Disks of different holder sets share no stripe, so their losses do not add up.
+VerifyDepth choose_verify_depth(const LeaderContext& context, std::vector<NodeId> lost_disks) {
+  std::ranges::copy(list_faulty_disks(context), std::back_inserter(lost_disks));
+  return !lost_disks.empty() && predict_redundancy(*context.get_record().placement, lost_disks) <= 0
+             ? VerifyDepth::kChecksums
+             : VerifyDepth::kIndexes;
 }
 
 std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks) {

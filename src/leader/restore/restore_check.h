@@ -40,8 +40,8 @@ Future<std::vector<NodeId>> find_former_holders(AsyncScope& scope, const LeaderC
 /// with kUnavailable if one does not.
 Future<> request_fragment_service(wire::Router& router, const ClusterRecord& record, const std::vector<NodeId>& nodes);
 
-/// Returns how thoroughly a restore without `lost_disk_count` disks must check its cut.
-VerifyDepth choose_verify_depth(const ClusterRecord& record, size_t lost_disk_count);
+/// Returns how thoroughly a restore without `lost_disks` must check its cut. Faulty disks then count as lost too.
+VerifyDepth choose_verify_depth(const LeaderContext& context, std::vector<NodeId> lost_disks);
 
 /// Returns why `verdict` is negative.
 std::string describe_unreadable_cut(const wire::VerifyReplyT& verdict, const std::vector<NodeId>& lost_disks);
