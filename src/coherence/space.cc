@@ -112,7 +112,6 @@ void Space::delete_pages(PageRun range) {
   pages_.expected_pages.clear(range);
   pages_.unused_arrivals.clear(range);
   pages_.discarded_pages.clear(range);
-  pages_.preloaded_pages.clear(range);
   directory_.erase(range);
   pages_.waiters.wake(range);
 }

@@ -91,8 +91,8 @@ struct LocalPages : AsyncScope {
   PageSet unused_arrivals;
   /// The pages that were writable when they were discarded. Some may have changed since. It only serves speed.
   PageSet discarded_pages;
-  /// The stored pages that the preload has passed and no fault has mapped for writing. It only serves predictions.
-  PageSet preloaded_pages;
+  /// The zero pages that this node owned in the restored cut, until the preload has passed them. It only serves speed.
+  PageSet restored_zero_pages;
   PageWaiters waiters;
   HoldTable holds;
   /// Counts resident pages, pages that were requested, and copy-on-write images.

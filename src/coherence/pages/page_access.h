@@ -48,6 +48,8 @@ class PageAccess : public AsyncScope {
   /// request for the same access, in whose region `range` lies. With `uses_all_credit`, scarce credit does not stop it.
   void prefetch(PageRun range, Access access, uint64_t request_page_count = kMaxRunPageCount,
                 bool uses_all_credit = false);
+  /// See PageLoader::queue_load.
+  void queue_load(PageRun range) { loader_.queue_load(range); }
   /// Whether so many pages are on their way to this node that `prefetch` requests no more.
   bool is_link_full() const { return !grants_.admits_prefetch(requester_.get_awaited_page_count() * kPageSize); }
   /// Claims the untouched pages of `range`, which is in one chunk; see `predict_claims`. Does nothing during a stop.

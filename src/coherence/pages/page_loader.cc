@@ -20,6 +20,9 @@ constexpr Duration kMaxReadAheadLatency = 50ms;
 constexpr uint64_t kMaxReadAheadStripeCount = 128;
 /// Keeps the disks of a set busy if all its nodes preload, and delays a fault by only a few stripes.
 constexpr uint64_t kPreloadStripeCount = 8;
+constexpr Duration kPausedPreloadPollPeriod = 100ms;
+/// The chunks of zero pages that the preload gives frames at once. Beside loads it is 1, which takes one thread.
+constexpr size_t kPreloadChunkCount = 8;
 /// A task is about to need the queued pages, so they take the disks from the preload.
 constexpr uint64_t kQueuedLoadStripeCount = 2 * kPreloadStripeCount;
 /// So many short misses, each at most so far beyond the last, also signal a scan.
@@ -114,40 +117,92 @@ void PageLoader::read_ahead(PageRun window) {
 }
 
 Future<> PageLoader::preload_pages(Function<bool()> may_continue) {
-  preload_start_time_ = clock_.now();
+  FLOE_CHECK(!preload_, "a preload is already running");
+  preload_ = Preload{std::move(may_continue), clock_.now(), cache_.get_resident_count()};
+  Future<> zero_preload = preload_zero_pages();
+  co_await preload_stored_pages();
+  co_await std::move(zero_preload);
+  // The last stripes take long on slow disks. Later loads, which raise the count, are not the preload's.
+  for (uint64_t count = UINT64_MAX; loading_count_ > 0 && loading_count_ < count;) {
+    count = loading_count_;
+    co_await load_ended_.wait();
+  }
+  preload_.reset();
+  co_return Ok{};
+}
+
+Future<bool> PageLoader::wait_for_preload_admission() {
+  while (!preload_->may_continue()) {
+    co_await sleep_for(clock_, kPausedPreloadPollPeriod);
+    preload_->start_time = clock_.now();
+    preload_->start_page_count = cache_.get_resident_count();
+  }
+  pages_.last_bulk_transfer_time = clock_.now();
+  co_return pages_.frames.get_available() > pages_.frames.get_limit() / 4;
+}
+
+Future<> PageLoader::preload_stored_pages() {
   uint64_t stripe_page_count = 0;
   for (PageRun rest = kWholeSpace; rest.count > 0;) {
     co_await pages_.yield_turn();
     while (loading_count_ >= kPreloadStripeCount * estimate_stripe_page_count(store_, stripe_page_count)) {
       co_await load_ended_.wait();
     }
-    const uint64_t spare_count = pages_.frames.get_available();
-    if (!may_continue() || spare_count <= pages_.frames.get_limit() / 4) {
+    const bool has_frames = co_await wait_for_preload_admission();
+    if (!has_frames) {
       break;
     }
     count_probe<"coherence.preload">();
-    pages_.last_bulk_transfer_time = clock_.now();
     const PageRun slice = pages_.table.find_slice(rest, store_.get_stripe_capacity());
     rest = {slice.end(), rest.count - slice.count};
-    pages_.table.for_each_run(slice, [this](PageRun run, const PageEntry& entry) {
-      if (entry.is_owned() && entry.storage == Storage::kClean) {
-        pages_.preloaded_pages.insert(run);
-      }
-    });
     const uint64_t previous_count = loading_count_;
-    load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount), spare_count / 2);
+    load_stored_pages(slice, std::min<uint64_t>(rest.count, store::kMaxStripePageCount),
+                      pages_.frames.get_available() / 2);
     stripe_page_count = std::max(stripe_page_count, loading_count_ - previous_count);
   }
-  preload_start_time_.reset();
+  co_return Ok{};
+}
+
+// Most were discarded for the cut, and the first step rewrites them. The processors are partly idle until then.
+Future<> PageLoader::preload_zero_pages() {
+  PageSet& zero_pages = pages_.restored_zero_pages;
+  std::deque<Future<>> allocations;
+  while (zero_pages.size() > 0) {
+    co_await pages_.yield_turn();
+    for (; allocations.size() >= (loading_count_ > 0 ? 1 : kPreloadChunkCount); allocations.pop_front()) {
+      co_await std::move(allocations.front());
+    }
+    const bool has_frames = co_await wait_for_preload_admission();
+    if (!has_frames) {
+      break;
+    }
+    const PageRun chunk{get_chunk(zero_pages.get_member(0)) * kChunkPageCount, kChunkPageCount};
+    const std::vector<PageRun> runs = pages_.table.find_runs(chunk, [&](PageIndex page, const PageEntry& entry) {
+      return needs_frame(entry, Storage::kZero) && zero_pages.contains(page);
+    });
+    zero_pages.clear(chunk);
+    if (!runs.empty() && pages_.frames.get_available() >= kChunkPageCount) {
+      count_probe<"coherence.zero_pages_preloaded">();
+      const uint64_t previous_count = cache_.get_resident_count();
+      cache_.install_zeros_in_background(runs);
+      // They say nothing of the disks' rate, from which `is_preload_longer_than` estimates.
+      preload_->start_page_count += cache_.get_resident_count() - previous_count;
+      allocations.push_back(pages_.mapping.wait_for_frames(chunk));
+    }
+  }
+  zero_pages = {};
   co_return Ok{};
 }
 
 bool PageLoader::is_preload_longer_than(Duration duration) const {
+  if (!preload_) {
+    return false;
+  }
   const uint64_t owned_count = pages_.table.get_owned_count();
-  const uint64_t loaded_count = std::min(cache_.get_resident_count(), owned_count);
-  return preload_start_time_ &&
-         to_seconds(clock_.now() - *preload_start_time_) * static_cast<double>(owned_count - loaded_count) >=
-             to_seconds(duration) * static_cast<double>(loaded_count);
+  const uint64_t resident_count = std::min(cache_.get_resident_count(), owned_count);
+  const uint64_t loaded_count = resident_count - std::min(resident_count, preload_->start_page_count);
+  return to_seconds(clock_.now() - preload_->start_time) * static_cast<double>(owned_count - resident_count) >=
+         to_seconds(duration) * static_cast<double>(loaded_count);
 }
 
 void PageLoader::queue_load(PageRun run) {

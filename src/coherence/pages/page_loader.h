@@ -24,8 +24,9 @@ class PageLoader : public AsyncScope {
   Blocker load(PageRun window);
   /// Starts to load the stored pages beyond a long `window`, which signals a sequential scan.
   void read_ahead(PageRun window);
-  /// Loads all owned pages, a few stripes at a time and only while few other loads are open. It ends early once the
-  /// frames near their limit, or `may_continue` returns false.
+  /// Loads all owned pages, a few stripes at a time and only while few other loads are open, and meanwhile gives frames
+  /// to LocalPages::restored_zero_pages. It pauses while `may_continue` returns false, and ends early once the frames
+  /// near their limit.
   Future<> preload_pages(Function<bool()> may_continue);
   /// Whether `preload_pages` runs, and at its rate so far needs `duration` or more for the rest.
   bool is_preload_longer_than(Duration duration) const;
@@ -41,8 +42,19 @@ class PageLoader : public AsyncScope {
   bool is_loading() const { return loading_count_ > 0 || (last_read_time_ && clock_.now() - *last_read_time_ < 1s); }
 
  private:
+  struct Preload {
+    Function<bool()> may_continue;
+    /// The time and the resident pages at its start, or at the end of its last pause.
+    TimePoint start_time;
+    uint64_t start_page_count = 0;
+  };
+
   /// Returns whether the miss continues a scan.
   bool record_miss(PageIndex page);
+  Future<> preload_stored_pages();
+  Future<> preload_zero_pages();
+  /// Waits while the preload is paused. Returns whether enough frames are left for it.
+  Future<bool> wait_for_preload_admission();
   Future<> load_queued_runs();
   void load_ahead(PageIndex first, uint64_t window_page_count);
   /// Also loads those of the next `overrun_count` pages that continue the last stripe.
@@ -69,7 +81,7 @@ class PageLoader : public AsyncScope {
   uint64_t loading_count_ = 0;  ///< The pages of the open reads.
   Condition load_ended_;
   std::optional<TimePoint> last_read_time_;
-  std::optional<TimePoint> preload_start_time_;  ///< Set while `preload_pages` runs.
+  std::optional<Preload> preload_;  ///< Set while `preload_pages` runs.
   /// The number of misses in a row that each came shortly after the one before.
   uint64_t ascending_miss_count_ = 0;
   /// The number of windows that a scan reads ahead beyond the minimum. It is 0 unless loads complete quickly.

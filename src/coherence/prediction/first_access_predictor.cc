@@ -53,35 +53,45 @@ int64_t FirstAccessPredictor::count_dense_chunks(PageIndex page, int64_t directi
   return count;
 }
 
-void FirstAccessPredictor::map_chunk_if_dense(ClientId client, PageIndex page, Access access,
-                                              WriteExtender::Mapper map) {
-  const PageRun region = access_.get_region(page);
-  const int64_t lower_count = count_dense_chunks(page, -1, access);
-  const int64_t dense_count = lower_count >= kMinDenseChunkCount ? lower_count : count_dense_chunks(page, 1, access);
+void FirstAccessPredictor::map_chunk_if_dense(const PageFault& fault, WriteExtender::Mapper map) {
+  const int64_t direction = count_dense_chunks(fault.page, -1, fault.access) >= kMinDenseChunkCount ? 1 : -1;
+  const int64_t dense_count = count_dense_chunks(fault.page, -direction, fault.access);
   if (dense_count < kMinDenseChunkCount) {
     return;
   }
-  for (int64_t distance = 0; distance <= dense_count / 2; ++distance) {
-    const PageRun next_chunk = get_chunk_at_distance(page, dense_count == lower_count ? distance : -distance, region);
+  if (get_chunk(fault.page) % kSampledChunkPeriod == 0) {
+    prepare_chunks(fault.page, direction, dense_count);
+  } else {
+    map_zero_pages(fault, {}, direction, dense_count, map);
+  }
+}
+
+void FirstAccessPredictor::prepare_chunks(PageIndex page, int64_t direction, int64_t dense_count) {
+  const PageRun region = access_.get_region(page);
+  for (int64_t distance = 0; distance <= std::min(dense_count, kMaxDenseChunkCount) / 2; ++distance) {
+    const PageRun next_chunk = get_chunk_at_distance(page, direction * distance, region);
     if (next_chunk.count > 0 && (distance == 0 || !pages_.table.get_state(next_chunk.end() - 1).is_resident)) {
       extender_.prepare_zero_pages(next_chunk);
     }
   }
-  if (get_chunk(page) % kSampledChunkPeriod == 0) {
-    return;
-  }
-  const auto is_ready = [this](PageIndex other, const PageEntry& entry) {
-    return entry.storage == Storage::kZero && extender_.is_ready(other, entry);
+}
+
+void FirstAccessPredictor::map_zero_pages(const PageFault& fault, PageRun excluded_run, int64_t direction,
+                                          int64_t dense_count, WriteExtender::Mapper map) {
+  prepare_chunks(fault.page, direction, dense_count);
+  const auto is_ready = [&](PageIndex page, const PageEntry& entry) {
+    return entry.storage == Storage::kZero && !excluded_run.contains(page) && extender_.is_ready(page, entry);
   };
-  for (PageRun run : pages_.table.find_runs(get_chunk_at_distance(page, 0, region), is_ready)) {
-    if (access == Access::kWrite) {
-      run = extender_.acquire_ready_pages(client, run);
+  const PageRun chunk = get_chunk_at_distance(fault.page, 0, access_.get_region(fault.page));
+  for (PageRun run : pages_.table.find_runs(chunk, is_ready)) {
+    if (fault.access == Access::kWrite) {
+      run = extender_.acquire_ready_pages(fault.client, run);
     } else if (pages_.mapping.are_frames_busy(run)) {
       continue;
     }
     if (run.count > 0) {
       count_probe<"coherence.dense_chunk_mapped">();
-      record_run(run, access);
+      record_run(run, fault.access);
       pages_.unused_pages.clear(run);
       map(run);
     }

@@ -16,11 +16,16 @@ class FirstAccessPredictor {
 
   /// A fault on the first page of `run`, which was zero, has got `run`. Only for the `on_ready` of its request.
   void record_fault(PageRun run, Access access);
-  /// Follows `record_fault`. Calls `map` for the other zero pages of the chunk of `page`, if the pass is dense.
-  void map_chunk_if_dense(ClientId client, PageIndex page, Access access, WriteExtender::Mapper map);
+  /// Follows `record_fault`. Calls `map` for the other zero pages of the chunk of `fault`, if the pass is dense.
+  void map_chunk_if_dense(const PageFault& fault, WriteExtender::Mapper map);
+  /// The same, except for `excluded_run`, for a pass in `direction` that is known to have left `dense_count` dense
+  /// chunks.
+  void map_zero_pages(const PageFault& fault, PageRun excluded_run, int64_t direction, int64_t dense_count,
+                      WriteExtender::Mapper map);
 
  private:
   void record_run(PageRun run, Access access);
+  void prepare_chunks(PageIndex page, int64_t direction, int64_t dense_count);
   /// Returns how many chunks in a row, next to that of `page` in `direction`, are dense.
   int64_t count_dense_chunks(PageIndex page, int64_t direction, Access access) const;
 

@@ -39,6 +39,9 @@ Future<> Reassignment::restore(NodeId saved_by, std::vector<wire::OwnedExtent> o
   if (saved_by == messenger_.get_self()) {
     for (const wire::OwnedExtent& extent : std::exchange(owned, {})) {
       take_ownership(extent);
+      if (extent.location().stripe() == 0) {
+        pages_.restored_zero_pages.insert(get_run(extent));
+      }
     }
   }
   Handovers handovers;

@@ -8,6 +8,8 @@ namespace {
 
 /// The requests begin after the use of this part of a slice, 2 MiB, which is more than most halos.
 constexpr uint64_t kSliceDivisor = 16;
+/// Each run has taken a round trip, so 64 of them suffice. A halo that is a stream has fewer.
+constexpr uint64_t kMaxInitialRunCount = 64;
 /// Each used chunk within this distance on one side of a chunk adds kChunksPerUsedChunk to the requests on its other.
 constexpr uint64_t kUsedChunkDistance = 16;
 constexpr uint64_t kChunksPerUsedChunk = 4;
@@ -23,13 +25,13 @@ bool is_owned_or_awaited(PageIndex /*page*/, const PageEntry& entry) { return en
 
 void UnusedPageMover::record_use(ClientId client, PageRun run, Access access) {
   const uint64_t page_count = pages_.unused_arrivals.clear(run);
-  used_page_count_ += page_count;
+  const uint64_t min_page_count = pages_.mapping.get_slice_page_count() / kSliceDivisor;
+  used_page_count_ += page_count == 0 ? 0 : std::max(page_count, min_page_count / kMaxInitialRunCount);
   const uint64_t chunk = get_chunk(run.first);
   const uint64_t key = chunk + (access == Access::kWrite ? kWrittenChunkOffset : 0);
   // The requests pass the write gate, which must not record a reader as a writer.
-  if (page_count == 0 || used_page_count_ < pages_.mapping.get_slice_page_count() / kSliceDivisor ||
-      used_chunks_.contains(key) || !requester_.may_claim_pages() ||
-      (access == Access::kRead && !working_sets_.is_writing_task(client))) {
+  if (page_count == 0 || used_page_count_ < min_page_count || used_chunks_.contains(key) ||
+      !requester_.may_claim_pages() || (access == Access::kRead && !working_sets_.is_writing_task(client))) {
     return;
   }
   used_chunks_.insert({key, 1});
