@@ -1,6 +1,4 @@
 // A freeze gets the disks and links that its dirty limits and its prediction assume.
-#include <gtest/gtest-spi.h>
-
 #include "sim/scripted_cluster.h"
 
 namespace floe::sim {
@@ -189,7 +187,7 @@ Future<> rewrite_pages(SimulatedMachine& machine, ClientThread thread, PageRun r
   }
 }
 
-class LowBatteryContentionTest : public FlushContentionTest {
+class LowBatteryContentionTest : public FlushContentionTest, public testing::WithParamInterface<int> {
  protected:
   /// Returns whether all eight laptops detach before their batteries are empty.
   bool discharge_laptops(Duration discharge_delay) {
@@ -218,13 +216,12 @@ class LowBatteryContentionTest : public FlushContentionTest {
   }
 };
 
-TEST_F(LowBatteryContentionTest, LaptopsThatRunLowTogetherAllLeaveInTime) { EXPECT_TRUE(discharge_laptops(11850ms)); }
-
-// L918, an expected failure: the result depends on the instant at which the batteries run low.
-TEST_F(LowBatteryContentionTest, LaptopsLeaveInTimeAtAnotherInstant) {
-  const bool have_all_left = discharge_laptops(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_all_left), "have_all_left");
+TEST_P(LowBatteryContentionTest, LaptopsThatRunLowTogetherAllLeaveInTime) {
+  EXPECT_TRUE(discharge_laptops(GetParam() * 1ms));
+  EXPECT_EQ(get_probe_count("control.detach_withdrawn"), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(DelayMilliseconds, LowBatteryContentionTest, testing::Range(10'000, 13'700, 370));
 
 }  // namespace
 }  // namespace floe::sim

@@ -1,6 +1,6 @@
 # L47: Laptops that left together ran out of battery
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester (a model). Eight laptops with rewriting clients ran low at once. Each detach timed out, was
 withdrawn, and began again with half of the time.
@@ -12,4 +12,4 @@ share.
 
 **Cost.** Discharging laptops that write together get lower limits, and leave earlier.
 
-**Test.** `LowBatteryContentionTest.LaptopsThatRunLowTogetherAllLeaveInTime`. [L918](L918-laptops-miss-their-detaches.md) is what remains.
+**Test.** `LowBatteryContentionTest.LaptopsThatRunLowTogetherAllLeaveInTime`. [L918](L918-laptops-miss-their-detaches.md) was a second cause.

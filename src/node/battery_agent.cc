@@ -55,10 +55,9 @@ Future<> BatteryAgent::run() {
     } else if (is_attached() && clock_.now() >= retry_time) {
       spdlog::warn("the battery is low: detaching");
       has_left_for_battery_ = true;
-      // A detach that has used up its time is repeated at once, before the writers dirty the flushed pages again.
       retry_time = clock_.now() + kDetachRetryDelay;
-      co_await leave(std::clamp(battery_.runtime.value_or(kForever) / 2, kMinPowerDeadline,
-                                std::max(options_.deadline, kMinPowerDeadline)));
+      co_await leave_for_battery(std::clamp(battery_.runtime.value_or(kForever) / 2, kMinPowerDeadline,
+                                            std::max(options_.deadline, kMinPowerDeadline)));
     }
     co_await sleep_for(clock_, kPollPeriod);
   }
@@ -85,6 +84,10 @@ bool BatteryAgent::is_attached() const {
          replica_.get_record().mode != wire::Mode::kRestoring;
 }
 
+bool BatteryAgent::is_leaving() const {
+  return is_attached() && replica_.find_own_member()->state == wire::MemberState::kLeaving;
+}
+
 Future<> BatteryAgent::handle_suspend(bool is_suspending) {
   is_suspending_ = is_suspending;
   ++announcement_count_;
@@ -107,7 +110,10 @@ Future<> BatteryAgent::leave_for_suspend() {
     spdlog::info("the machine is about to suspend or shut down: detaching");
     has_left_for_suspend_ = true;
     Future<> watch = watch_suspend_deadline(clock_.now() + std::min(power_.get_suspend_delay(), 2 * options_.deadline));
-    co_await leave(std::min(options_.deadline, power_.get_suspend_delay()));
+    const bool has_left = co_await leave(std::min(options_.deadline, power_.get_suspend_delay()));
+    if (!has_left) {
+      co_await save_checkpoint();
+    }
     co_await std::move(watch);
   }
   co_return Ok{};
@@ -127,11 +133,31 @@ Future<> BatteryAgent::watch_suspend_deadline(TimePoint deadline) {
   co_return Ok{};
 }
 
-Future<> BatteryAgent::leave(Duration timeout) {
+// A withdrawn detach would let the writers dirty the flushed pages again. So a second request, which only extends the
+// deadline, keeps the node leaving until `run` has repeated the first.
+Future<> BatteryAgent::leave_for_battery(Duration timeout) {
+  Timer extension_timer(clock_);
+  extension_timer.start(timeout / 2, [this, timeout] {
+    if (is_leaving()) {
+      const wire::DetachRequestT request{.nodes = {options_.id},
+                                         .deadline_seconds = to_seconds(timeout / 2 + 2 * kDetachRetryDelay),
+                                         .is_admission_only = true,
+                                         .may_rejoin = true};
+      admin_.detach(request).detach();
+    }
+  });
+  const bool has_left = co_await leave(timeout);
+  if (!has_left) {
+    save_checkpoint().detach();
+  }
+  co_return Ok{};
+}
+
+Future<bool> BatteryAgent::leave(Duration timeout) {
   const wire::DetachRequestT request{
       .nodes = {options_.id}, .deadline_seconds = to_seconds(timeout), .may_rejoin = true};
   sleep_for(clock_, std::min(2 * detach_time_ + kOverdueMargin, timeout / 2)).then(guard([this](auto /*result*/) {
-    if (is_attached() && replica_.find_own_member()->state == wire::MemberState::kLeaving) {
+    if (is_leaving()) {
       spdlog::warn("the detach is overdue, so the node starts a checkpoint");
       count_probe<"power.detach_overdue">();
       save_checkpoint().detach();
@@ -140,13 +166,12 @@ Future<> BatteryAgent::leave(Duration timeout) {
   const Result<wire::DetachReplyT> reply = co_await admin_.detach(request).as_result();
   const bool has_result = reply && reply->nodes.size() == 1;
   if (replica_.has_detached() || (has_result && reply->nodes.front()->is_detached)) {
-    co_return Ok{};
+    co_return true;
   }
   spdlog::error("the node could not detach, so it starts a checkpoint: {}", has_result ? reply->nodes.front()->reason
                                                                             : reply    ? "the reply is malformed"
                                                                                        : reply.error().message);
-  co_await save_checkpoint();
-  co_return Ok{};
+  co_return false;
 }
 
 // A node that was leaving may have been dropped while it was silent, which its own record does not show yet.

@@ -25,8 +25,11 @@ class BatteryAgent : public AsyncScope {
 
  private:
   Future<> handle_suspend(bool is_suspending);
-  /// Starts a checkpoint if the detach is refused or overdue, so that the end of the power costs little work.
-  Future<> leave(Duration timeout);
+  /// Returns whether the node has detached. If that is overdue, it starts a checkpoint, so that the end of the power
+  /// costs little work. If it fails, the caller starts one.
+  Future<bool> leave(Duration timeout);
+  /// A detach that exceeds `timeout` stays open, and so the node stays closed to writes.
+  Future<> leave_for_battery(Duration timeout);
   /// Leaves once a join that is under way has completed, unless the machine resumes first.
   Future<> leave_for_suspend();
   /// Sets `is_suspend_imminent_` if the node still has tasks when the time until `deadline` just suffices for its
@@ -36,6 +39,7 @@ class BatteryAgent : public AsyncScope {
   /// Forgets the causes of a detach that have ended, if the leader's record shows that the detach has failed.
   Future<> forget_failed_detach();
   bool is_attached() const;
+  bool is_leaving() const;
 
   Clock& clock_;
   PowerSupply& power_;
