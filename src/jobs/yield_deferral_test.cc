@@ -1,6 +1,5 @@
 // A long step that polls floe_should_yield can be stopped although its tasks wait for each other.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "jobs/test_cluster.h"
 
@@ -40,6 +39,7 @@ class YieldDeferralTest : public testing::TestWithParam<std::tuple<size_t, Wait>
   TestCluster cluster_{std::get<size_t>(GetParam())};
   sim::Scheduler& clock_ = cluster_.world.scheduler;
   std::vector<int> row_counts_{1, kMaxRowCount, 1, 60};
+  bool polls_between_exchanges_ = false;
   std::vector<Progress> progress_ = std::vector<Progress>(kTaskCount);
 
  private:
@@ -63,6 +63,7 @@ class YieldDeferralTest : public testing::TestWithParam<std::tuple<size_t, Wait>
             const Transfer receive{.task_index = peer, .address = &received_iteration, .size = sizeof(int), .count = 1};
             Future<> exchange = task.exchange(std::span(&send, 1), std::span(&receive, 1));
             co_await std::move(exchange);
+            std::ignore = test.polls_between_exchanges_ && task.should_yield();
           }
         }
       } else {
@@ -127,26 +128,40 @@ TEST(YieldDeferral, EndsIfTheYieldedTaskNeverMakesTheCall) {
 
 INSTANTIATE_TEST_SUITE_P(, YieldDeferralTest,
                          testing::Combine(testing::Values(1, 2, 4),
-                                          testing::Values(Wait::kAllreduce, Wait::kNeighborBarrier, Wait::kExchange)));
+                                          testing::Values(Wait::kAllreduce, Wait::kNeighborBarrier, Wait::kExchange,
+                                                          Wait::kExchangePerSide)));
 
-using UnequalCallCountTest = YieldDeferralTest;
-
-// H915, an expected failure: the tasks at the ends of a chain never reach the call count of the others.
-TEST_P(UnequalCallCountTest, JobStopsBeforeTheDeferralTimesOut) {
-  row_counts_ = {1, 4, 1, 2};
-  start_job();
-  Duration longest_stop_time{};
-  for (int stop_index = 0; stop_index < 20; ++stop_index) {
-    clock_.run_for(2s + stop_index * 37ms);
-    const auto start_time = clock_.now();
-    std::ignore = cluster_.hold_jobs(60s);
-    longest_stop_time = std::max(longest_stop_time, clock_.now() - start_time);
-    cluster_.release_jobs();
+/// The tasks at the ends of a chain make half as many exchanges as the others.
+class UnequalCallCountTest : public YieldDeferralTest {
+ protected:
+  Duration measure_longest_stop() {
+    row_counts_ = {1, 4, 1, 2};
+    start_job();
+    Duration longest_stop_time{};
+    for (int stop_index = 0; stop_index < 20; ++stop_index) {
+      clock_.run_for(2s + stop_index * 37ms);
+      const auto start_time = clock_.now();
+      EXPECT_TRUE(cluster_.hold_jobs(60s));
+      longest_stop_time = std::max(longest_stop_time, clock_.now() - start_time);
+      cluster_.release_jobs();
+    }
+    return longest_stop_time;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_stop_time, 5s), "longest_stop_time");
+};
+
+TEST_P(UnequalCallCountTest, JobStopsBeforeTheDeferralTimesOut) { EXPECT_LT(measure_longest_stop(), 2s); }
+
+INSTANTIATE_TEST_SUITE_P(Chain, UnequalCallCountTest,
+                         testing::Combine(testing::Values(1, 2, 4), testing::Values(Wait::kExchangePerSide)));
+
+using UnequalPollCountTest = UnequalCallCountTest;
+
+TEST_P(UnequalPollCountTest, DeferralEndsOnceAllTasksAreBlocked) {
+  polls_between_exchanges_ = true;
+  EXPECT_LT(measure_longest_stop(), 5s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Chain, UnequalCallCountTest, testing::Values(std::tuple(size_t{4}, Wait::kExchangePerSide)));
+INSTANTIATE_TEST_SUITE_P(Chain, UnequalPollCountTest, testing::Values(std::tuple(size_t{4}, Wait::kExchangePerSide)));
 
 }  // namespace
 }  // namespace floe

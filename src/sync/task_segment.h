@@ -111,7 +111,7 @@ class TaskSegment {
     std::atomic<uint64_t> neighbor_barrier_count;
     /// The node increases it before it reads the task's output.
     std::atomic<uint64_t> output_read_count;
-    /// The collectives, neighbour barriers and exchanges that the task has entered in its present step.
+    /// The calls that wait, of the present step. Exchanges with no floe_should_yield between them count as one.
     std::atomic<uint64_t> wait_count;
     /// The result of floe_should_yield. Both sides keep it equal to `is_yield_requested`.
     std::atomic<bool> should_yield;

@@ -90,6 +90,17 @@ void TaskSynchronizer::record_wait() const {
   segment_.update_yield_flag(position_.task_index());
 }
 
+// Polls read a coarse clock, so the time is moved back by one tick of TimePoint, which the next poll overwrites.
+bool TaskSynchronizer::take_yield_poll() {
+  const TimePoint poll_time = slot_.yield_poll_time.load(std::memory_order_relaxed);
+  if (poll_time == taken_poll_time_) {
+    return false;
+  }
+  taken_poll_time_ = poll_time - Duration(1);
+  slot_.yield_poll_time.store(taken_poll_time_, std::memory_order_relaxed);
+  return true;
+}
+
 void TaskSynchronizer::publish_position(wire::TaskPosition position) {
   position_ = position;
   segment_.store_position(position);
@@ -345,7 +356,10 @@ Result<> TaskSynchronizer::enter_exchange(std::span<const Transfer> sends, std::
       channels_.require_channel({neighbor});  // For the signals.
     }
   }
-  record_wait();
+  // Tasks may split their exchanges differently, such as one call for each neighbor, but poll after the same ones.
+  if (take_yield_poll() || slot_.wait_count.load(std::memory_order_relaxed) == 0) {
+    record_wait();
+  }
   exchange_.begin_call(get_step_index(), sends, receives);
   return Ok{};
 }

@@ -79,6 +79,8 @@ class TaskSynchronizer {
   bool is_step_allowed() const;
   void advance_phase_inside_step();
   void record_wait() const;
+  /// Returns whether the task has called floe_should_yield since the previous call.
+  bool take_yield_poll();
   void publish_position(wire::TaskPosition position);
   void notify_node_if(bool is_needed) const;
   /// Returns whether every remote neighbour has been sent this task's position, so that the node need not send it.
@@ -119,6 +121,7 @@ class TaskSynchronizer {
   /// The neighbour barriers and collectives of the current step, and of the one before it.
   uint64_t wait_count_ = 0;
   uint64_t previous_wait_count_ = 0;
+  TimePoint taken_poll_time_;
   std::string mismatch_;
   TimePoint compute_start_time_;
   Duration compute_start_cpu_time_{};

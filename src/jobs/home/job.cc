@@ -33,7 +33,8 @@ Job::Job(wire::Messenger& messenger, Clock& clock, JobCluster& cluster, HomeStat
       yield_schedule_(
           clock, [this](bool should_yield) { send_yield_request(should_yield); },
           [this] { return progress_.has_yielded_task(runtime_.yield_sequence); },
-          [this] { return defer_yield_request(); }),
+          [this] { return defer_yield_request(); },
+          [this] { return progress_.are_all_tasks_blocked(runtime_.yield_sequence, hosts_.size()); }),
       placer_(messenger, clock, cluster, record_, runtime_, std::bind_front(&Job::request_move, this),
               [this] { request_rebalance(); }) {
   if (const auto stored = std::move(record_.output)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "jobs/steps/progress_table.h"
 #include "jobs/steps/step_window.h"
 #include "jobs/steps/yield_schedule.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 /// The report interval of a job whose home sees every barrier, and needs the reports only for their times.
 constexpr Duration kTimesReportInterval = 250ms;
+/// A task that has waited for less is likely to compute again before its report arrives.
+constexpr Duration kMinBlockedTime = 100ms;
 
 }  // namespace
 
@@ -143,7 +146,14 @@ wire::ProgressReportT ProgressReporter::build_report() const {
         report.signature = *signature;
       }
     }
-    report.tasks.emplace_back(position, awaited_task ? static_cast<int32_t>(*awaited_task) : -1, wait_count);
+    int32_t awaited_index = awaited_task ? static_cast<int32_t>(*awaited_task) : -1;
+    if (const TimePoint wait_start_time = segment_.get_slot(task_index).wait_start_time;
+        conditions_.yield_sequence != 0 && segment_.load_position(task_index).state() == wire::TaskState::kRunning &&
+        position.state() == wire::TaskState::kRunning && wait_start_time != TimePoint() &&
+        clock_.now() - wait_start_time >= kMinBlockedTime) {
+      awaited_index = kAwaitsPeersOfCall;
+    }
+    report.tasks.emplace_back(position, awaited_index, wait_count);
   }
   report.completed_count = segment_.get_header().completed_count;
   if (report.completed_count != completed_count) {

@@ -75,6 +75,16 @@ std::optional<YieldDeferral> ProgressTable::find_yield_deferral(uint64_t yield_s
   return std::nullopt;
 }
 
+bool ProgressTable::are_all_tasks_blocked(uint64_t yield_sequence, size_t host_count) const {
+  const auto is_blocked = [](const wire::ReportedTask& task) {
+    return task.position().state() != wire::TaskState::kRunning || task.awaited_task() == kAwaitsPeersOfCall;
+  };
+  return hosts_.size() >= host_count && std::ranges::all_of(hosts_, [&](const auto& entry) {
+           const wire::ProgressReportT& report = entry.second.report;
+           return report.yield_sequence == yield_sequence && std::ranges::all_of(report.tasks, is_blocked);
+         });
+}
+
 // The reports are from different instants. But if each task waits for one whose reported position does not satisfy it,
 // none can be the first to leave its reported position.
 std::optional<std::vector<wire::TaskPosition>> ProgressTable::find_yield_positions(uint64_t blocked_step) const {

@@ -27,6 +27,9 @@ struct YieldDeferral {
   uint64_t min_wait_count = 0;
 };
 
+/// The `ReportedTask.awaited_task` of a running task that is blocked in a collective or an exchange.
+inline constexpr int32_t kAwaitsPeersOfCall = -2;
+
 /// The last ProgressReport of each host of one job, at the job's home. A reported position is a lower bound.
 class ProgressTable {
  public:
@@ -40,6 +43,8 @@ class ProgressTable {
   bool has_yielded_task(uint64_t yield_sequence) const;
   /// Returns the last call that a running task has entered, if a task has yielded before it to that request.
   std::optional<YieldDeferral> find_yield_deferral(uint64_t yield_sequence) const;
+  /// Whether `host_count` hosts have answered that request, and none of their tasks computes.
+  bool are_all_tasks_blocked(uint64_t yield_sequence, size_t host_count) const;
   /// Returns the position of every task if some have yielded, and none can run until one of those does. A task cannot
   /// begin `blocked_step` or a later step. Requires that all reports answer the same request to yield.
   std::optional<std::vector<wire::TaskPosition>> find_yield_positions(uint64_t blocked_step) const;

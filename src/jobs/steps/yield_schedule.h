@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <tuple>
 
 #include "env/clock.h"
 
@@ -16,6 +15,7 @@ namespace floe {
 ///
 /// If tasks wait in a collective or an exchange that a yielded task has not reached, the request is *deferred* instead
 /// of withdrawn: it applies to each task only once that has entered the call. So all of them yield just after it.
+/// Tasks that make unequal numbers of exchanges may block each other before that, and the request is then withdrawn.
 class YieldSchedule {
  public:
   /// A job with shorter steps stops at its boundary with no extra message.
@@ -27,12 +27,14 @@ class YieldSchedule {
 
   /// `set_flag` sends the request to yield, or its withdrawal. `has_yielded_task` concerns the last request.
   /// `defer_request` sends a deferred request, or returns false if no yielded task is behind a running one.
+  /// `are_tasks_blocked` returns whether no task computes under the last request.
   YieldSchedule(Clock& clock, Function<void(bool should_yield)> set_flag, Function<bool()> has_yielded_task,
-                Function<bool()> defer_request)
+                Function<bool()> defer_request, Function<bool()> are_tasks_blocked)
       : timer_(clock),
         set_flag_(std::move(set_flag)),
         has_yielded_task_(std::move(has_yielded_task)),
-        defer_request_(std::move(defer_request)) {}
+        defer_request_(std::move(defer_request)),
+        are_tasks_blocked_(std::move(are_tasks_blocked)) {}
 
   bool is_window_open() const { return is_window_open_; }
 
@@ -83,10 +85,10 @@ class YieldSchedule {
   /// A deferred task may never reach the call, so `timeout` bounds the wait.
   void await_deferred_tasks(Duration window, Duration timeout) {
     timer_.start(kFirstWindow, [this, window, timeout] {
-      if (timeout <= kFirstWindow) {
+      // A task may not have polled before its next call, so the request may need another deferral.
+      if (timeout <= kFirstWindow || (!defer_request_() && are_tasks_blocked_())) {
         return withdraw_request(window);
       }
-      std::ignore = defer_request_();  // A task may not have polled before its next call.
       await_deferred_tasks(window, timeout - kFirstWindow);
     });
   }
@@ -100,6 +102,7 @@ class YieldSchedule {
   Function<void(bool should_yield)> set_flag_;
   Function<bool()> has_yielded_task_;
   Function<bool()> defer_request_;
+  Function<bool()> are_tasks_blocked_;
   bool is_window_open_ = false;
 };
 
