@@ -195,6 +195,18 @@ TEST_F(Blobs, PinsAndSnapshotsLeaveTheReserve) {
   expect_freeze_to_save({first_page, 1}, 2);
 }
 
+TEST_F(Blobs, PinIsAdmittedBesideADiskThatAnotherProgramHasFilled) {
+  options.node.disk_size = 0;
+  start_cluster(256);
+  store_pages(kNode0, {first_page, 256}, 1);
+  const CutId cut = expect_completed(start_cut());
+  cluster->get_machine(kNode2).disk.get_options().capacity = 128 << 20;  // Only its reserve is left.
+  run_for(2s);
+  const Result<> pin = cluster->run(cluster_operator->call(wire::PinCutRequestT{.cut = cut, .is_pinned = true}));
+  EXPECT_TRUE(pin) << pin.error().message;
+  expect_completed(start_cut(wire::CutKind::kFreeze, true));
+}
+
 TEST_F(Blobs, FreezeTruncatesOutputThatPinnedCutsLeaveNoRoomFor) {
   start_cluster(1);
   store(kNode0, first_page, 2);
@@ -220,6 +232,49 @@ TEST_F(Blobs, OutputOfFinishedJobsIsBoundedByTheMemory) {
   };
   EXPECT_EQ(count_dropped_bytes("job7"), 0);
   EXPECT_THAT(count_dropped_bytes("job"), testing::AllOf(testing::Gt(2'900'000), testing::Lt(2'990'000)));
+}
+
+/// Four tasks rewrite 3.7 times less than the disks hold, in steps that are much shorter than a flush. The parameter is
+/// the milliseconds between two checkpoints.
+class ShortStepJob : public FlushSpace, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr uint64_t kPagesPerTask = 1100;
+
+  void SetUp() override {
+    options.node_count = 4;
+    options.node.disk_size = 32 << 20;
+    options.world.disk.bytes_per_second = 10'000'000;
+    options.world.disk.sync_latency = 30ms;
+    step = [this](SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine) {
+      return run_step(*this, {process.get_client(), 1}, task, machine);
+    };
+    start_cluster(options.node_count * kPagesPerTask);
+    run_job(cluster->get_world().get_node_ids());
+  }
+
+  uint64_t step_count_ = 0;
+
+ private:
+  static Future<wire::StepResult> run_step(ShortStepJob& test, ClientThread thread, SimulatedTask& task,
+                                           SimulatedMachine& machine) {
+    const PageRun run{test.first_page + task.get_index() * kPagesPerTask, kPagesPerTask};
+    co_await store_run(machine, thread, run, task.get_step_index() + 1);
+    test.step_count_ = std::max(test.step_count_, task.get_step_index() + 1);
+    co_return co_await sleep_through_step(machine, 100ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Intervals, ShortStepJob, testing::Values(3000, 3070, 3130));
+
+TEST_P(ShortStepJob, RegainsItsSpeedAfterEachCheckpoint) {
+  for (int index = 0; index < 6; ++index) {
+    run_for(GetParam() * 1ms);
+    const uint64_t step_count = step_count_;
+    run_for(1s);
+    ASSERT_GE(step_count_, step_count + 7) << "after checkpoint " << index;
+    expect_completed(start_cut());
+  }
+  EXPECT_EQ(get_probe_count("control.futile_wait_for_space"), 0);
 }
 
 /// A job rewrites every page in each step of 1 s. The parameter is the disks' size in tenths of a copy.
@@ -291,25 +346,16 @@ TEST_P(RewritingJob, RecoversOnceAPinnedCutIsGone) {
 }
 
 TEST_P(RewritingJob, AlarmDuringACheckpointInterruptsNoStep) {
-  std::vector<std::string> interrupted_jobs;
-  for (const Duration delay : {Duration(1s), Duration(3s), Duration(4500ms)}) {
+  for (const int delay_milliseconds :
+       {1000, 3000, 4500, 500, 1250, 1500, 1750, 2000, 2500, 3500, 4000, 5000, 5500, 6000}) {
     run_for(10s);
     const CutId last_cut = cluster->get_record().last_cut_id;
     ASSERT_TRUE(wait_until([&] { return cluster->get_record().preparing_cut > last_cut; }));
-    run_for(delay);
+    run_for(delay_milliseconds * 1ms);
     const wire::CutReplyT reply = wait_for(start_cut(wire::CutKind::kFreeze, true));
     ASSERT_EQ(reply.outcome, wire::CutOutcome::kCompleted) << reply.reason;
-    interrupted_jobs = reply.interrupted_jobs;
-    if (!interrupted_jobs.empty()) {
-      break;
-    }
+    ASSERT_THAT(reply.interrupted_jobs, testing::IsEmpty()) << delay_milliseconds << " ms into the checkpoint";
     wait_for(cluster_operator->thaw());
-  }
-  if (GetParam() == 30) {
-    // H976, an expected failure: the stripes of the abandoned checkpoint take the space that the step needs.
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(interrupted_jobs, testing::IsEmpty()), "interrupted_jobs");
-  } else {
-    EXPECT_THAT(interrupted_jobs, testing::IsEmpty());
   }
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <limits>
+#include <numeric>
 
 #include "base/pages.h"
 #include "base/probe.h"
@@ -37,6 +38,23 @@ bool are_disks_idle(const LeaderContext& context) {
          std::ranges::none_of(list_participants(record), [&](NodeId node) {
            return context.monitor.is_reachable(node) && context.monitor.get_report(node).is_short_of_credit;
          });
+}
+
+/// Returns the part of its grant for which each node gets disk space, so that all take at most `space_count` pages. A
+/// node that holds more than its part keeps those pages, so the others get less.
+double find_space_factor(std::span<const uint64_t> grants, std::span<const uint64_t> held_counts, double space_count) {
+  constexpr int kBisectionCount = 16;
+  double low = 0;
+  double high = space_count / static_cast<double>(std::reduce(grants.begin(), grants.end(), uint64_t{1}));
+  for (int round = 0; round < kBisectionCount; ++round) {
+    const double factor = (low + high) / 2;
+    double page_count = 0;
+    for (size_t index = 0; index < grants.size(); ++index) {
+      page_count += std::max(factor * static_cast<double>(grants[index]), static_cast<double>(held_counts[index]));
+    }
+    (page_count <= space_count ? low : high) = factor;
+  }
+  return low;
 }
 
 }  // namespace
@@ -78,14 +96,17 @@ bool CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
                                bool may_free_space) {
   const std::vector<NodeId> nodes = list_participants(context_.get_record());
   std::vector<CreditDemand> demands;
+  std::vector<uint64_t> unwritten_counts;
   uint64_t held_count = 0;
   uint64_t working_set_count = 0;
   uint64_t dirty_count = 0;
   uint64_t image_count = 0;
   for (const NodeId node : nodes) {
-    working_set_count += context_.monitor.get_report(node).working_set_count;
-    dirty_count += context_.monitor.get_report(node).dirty_count;
-    image_count += context_.monitor.get_report(node).image_count;
+    const wire::NodeReportT& report = context_.monitor.get_report(node);
+    working_set_count += report.working_set_count;
+    dirty_count += report.dirty_count;
+    image_count += report.image_count;
+    unwritten_counts.push_back(report.dirty_count + report.image_count);
     NodeGrants& grants = grants_[node];
     if (context_.monitor.get_health(node).last_round >= grants.highest_unconfirmed.round) {
       grants.highest_unconfirmed = grants.last;
@@ -111,7 +132,8 @@ bool CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
   const double stored_page_size = get_amplification(context_) * kPageSize;
   uint64_t total_count = get_total_credit(time_limit, space);
   double writable_count = static_cast<double>(space.writable_bytes) / stored_page_size;
-  const uint64_t kept_count = std::min(working_set_count + working_set_count / 2,
+  peak_working_set_count_ = std::max(working_set_count, are_disks_idle(context_) ? 0 : peak_working_set_count_);
+  const uint64_t kept_count = std::min(peak_working_set_count_ + peak_working_set_count_ / 2,
                                        subtract_reserve(time_limit, sum_reserved_pages(context_), nodes.size()));
   // Pages that no longer fit in the narrow stripes after a loss of holders must be written now.
   const bool is_credit_kept =
@@ -135,7 +157,8 @@ bool CreditGranter::add_grants(wire::HeartbeatT& heartbeat, std::optional<Durati
     heartbeat.credit_grants[to_index(nodes[index])] = static_cast<uint32_t>(counts[index]);
     granted_count += static_cast<double>(counts[index]);
   }
-  heartbeat.space_factor = writable_count / granted_count;
+  heartbeat.space_factor =
+      is_credit_kept ? find_space_factor(counts, unwritten_counts, writable_count) : writable_count / granted_count;
   heartbeat.reserved_space_fraction = space.get_reserved_fraction();
   const auto battery_writer_count = std::ranges::count_if(nodes, [this](NodeId node) {
     const wire::NodeReportT& report = context_.monitor.get_report(node);

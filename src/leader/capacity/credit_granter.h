@@ -58,6 +58,8 @@ class CreditGranter : public AsyncScope {
   Duration flush_time_{};
   std::optional<Duration> max_flush_time_;
   double rate_fraction_ = 1;
+  /// The sum of the working sets. It does not fall while a cut cleans their pages, or while writers are stalled.
+  uint64_t peak_working_set_count_ = 0;
   std::vector<Promise<>> revision_waiters_;
   bool is_revising_ = false;
 };

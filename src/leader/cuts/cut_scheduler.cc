@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "control/job_state_changes.h"
 #include "control/timing.h"
+#include "leader/capacity/capacity.h"
 #include "leader/cuts/alarm_record.h"
 #include "leader/membership/drop_policy.h"
 #include "leader/power/power_supervisor.h"
@@ -304,8 +305,27 @@ Future<wire::CutReplyT> CutScheduler::report_committed_freeze() {
   co_return reply;
 }
 
+// Jobs that wait for space inside a step cannot end it until the previous cut has expired. The checkpoint flushes the
+// pages that the freeze would, and no further page can become dirty meanwhile.
+bool CutScheduler::must_await_checkpoint(TimePoint start_time, TimePoint deadline) const {
+  if (!attempt_ || (!attempt_->get_groups().empty() && !context_.get_record().groups.empty()) ||
+      !reclaimer_.do_writers_await_commit()) {
+    return false;
+  }
+  const Duration total_time = deadline - start_time;
+  const Duration flush_time = predict_present_flush_time(context_);
+  // A sweep soon frees the few stripes of a checkpoint that has just begun.
+  return start_time - stops_.get_stop_time() > flush_time / 5 &&
+         context_.clock.now() + kRetryDelay <
+             std::min(start_time + total_time / 3, deadline - get_freeze_reserve(flush_time, total_time));
+}
+
 Future<> CutScheduler::run_freeze(TimePoint deadline) {
   exports_.restart_image();
+  const TimePoint start_time = context_.clock.now();
+  while (must_await_checkpoint(start_time, std::min(deadline, joined_deadline_))) {
+    co_await with_timeout(context_.clock, context_.writer.wait_for_change(), kRetryDelay).as_result();
+  }
   attempt_.reset();
   while (true) {
     std::vector<FreezeWaiter> waiters;

@@ -88,6 +88,8 @@ class CutScheduler : public AsyncScope {
   Future<wire::CutReplyT> wait_for_short_rebuild(wire::CutReplyT reply, TimePoint deadline);
   /// Runs for as long as the freeze state awaits a cut.
   Future<> run_freeze(TimePoint deadline);
+  /// Whether a freeze that has the time from `start_time` to `deadline` should let the running checkpoint go on.
+  bool must_await_checkpoint(TimePoint start_time, TimePoint deadline) const;
   /// Whether an alarm has time for a further attempt that waits for the jobs.
   bool has_alarm_time() const;
   /// Keeps writes admitted, or admits them again, if the next attempt of an alarm may find a job inside a step.

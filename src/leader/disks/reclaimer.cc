@@ -9,8 +9,10 @@
 #include "leader/capacity/capacity.h"
 #include "leader/cuts/cut_attempt.h"
 #include "leader/cuts/retention.h"
+#include "leader/disks/holder_disks.h"
 #include "leader/membership/departures.h"
 #include "leader/restore/cut_reader.h"
+#include "store/holder_space.h"
 
 namespace floe {
 namespace {
@@ -18,6 +20,22 @@ namespace {
 constexpr Duration kSweepRetryDelay = 5s;
 /// Writers are blocked once they have waited for space this long, with no change on the disks.
 constexpr Duration kBlockedWriterTime = 3s;
+/// The heartbeats in which freed space is granted, used and reported. A stall that is reported earlier may have ended.
+constexpr int kMinSpaceWaitRoundCount = 3;
+
+/// Whether a freeze would have to exclude the fullest disk, and the others have the room of `has_room_for_blobs`.
+bool has_room_without_full_disk(const LeaderContext& context, DiskSpace space) {
+  std::vector<NodeId> holders = list_holders(context.get_record());
+  if (holders.size() < 2 || can_store_flush(context, holders)) {
+    return false;
+  }
+  const auto get_room = [](const wire::NodeReportT& report) { return get_free_bytes(report); };
+  holders.erase(
+      std::ranges::min_element(holders, {}, [&](NodeId node) { return get_room(context.monitor.get_report(node)); }));
+  const HolderSpace room = measure_holders(context, plan_holders(context.get_record(), holders), get_room);
+  space.free_bytes = static_cast<uint64_t>(room.get_page_bytes() * get_amplification(context));
+  return space.has_room_for_blobs();
+}
 
 }  // namespace
 
@@ -52,15 +70,14 @@ Future<> Reclaimer::run() {
     }
     if (is_credit_kept_ && may_free_space() && !is_flushing_cut() && is_any_writer_stalled()) {
       is_requested_ = true;
-      wait_start_time_ = wait_start_time_.value_or(context_.clock.now());
+      update_space_wait();
     } else {
-      wait_start_time_.reset();
+      space_wait_.reset();
     }
     if (is_sweep_due()) {
-      const uint64_t used_bytes = measure_disk_space(context_).used_bytes;
       last_progress_time_ = TimePoint::max();
       const Result<> result = co_await reclaim_space().as_result();
-      judge_sweep(result, used_bytes);
+      judge_sweep(result);
       is_requested_ |= !result;
       if (result.has_error(ErrorCode::kConflict)) {
         sweep_epoch_ = 0;  // A freeze may still need a sweep at its stop point.
@@ -79,6 +96,10 @@ Future<> Reclaimer::run() {
 }
 
 SpacePressure Reclaimer::measure_pressure() const {
+  // With few holders, the room for narrow stripes stops the writers long before the disks are full.
+  if (space_wait_ && space_wait_->needs_compaction) {
+    return SpacePressure::kExhausted;
+  }
   const DiskSpace space = measure_disk_space(context_);
   if (space.writable_bytes >= space.flush_bytes + space.capacity_bytes / 8) {
     return SpacePressure::kNone;
@@ -117,21 +138,51 @@ bool Reclaimer::may_free_space() const {
          are_all_nodes_present();
 }
 
-// Writers whose pages do not fit in any case spend at most a tenth of their time on such waits.
-void Reclaimer::judge_sweep(const Result<>& result, uint64_t used_bytes) {
+bool Reclaimer::do_writers_await_commit() const {
+  if (!is_flushing_cut() || !is_any_writer_stalled() || !may_free_space()) {
+    return false;
+  }
   const DiskSpace space = measure_disk_space(context_);
-  const bool has_freed_space = space.used_bytes + space.capacity_bytes / 128 < used_bytes;
-  if (wait_start_time_ && (result ? !has_freed_space && !is_requested_ : !result.has_error(ErrorCode::kConflict))) {
+  return space.reservable_bytes < space.flush_bytes + space.get_exhaustion_margin();
+}
+
+// Writers turn freed space into dirty pages, whose stored versions the next sweep frees. So either change is progress.
+void Reclaimer::update_space_wait() {
+  const DiskSpace space = measure_disk_space(context_);
+  const auto has_changed = [&](uint64_t previous_bytes, uint64_t bytes) {
+    return std::max(previous_bytes, bytes) - std::min(previous_bytes, bytes) > space.capacity_bytes / 128;
+  };
+  if (!space_wait_ || has_changed(space_wait_->used_bytes, space.used_bytes) ||
+      has_changed(space_wait_->flush_bytes, space.flush_bytes)) {
+    space_wait_ = {.start_time = context_.clock.now(),
+                   .used_bytes = space.used_bytes,
+                   .flush_bytes = space.flush_bytes,
+                   .needs_compaction = space_wait_ && space_wait_->needs_compaction};
+  }
+}
+
+// Writers whose pages do not fit in any case spend at most a tenth of their time on such waits.
+void Reclaimer::judge_sweep(const Result<>& result) {
+  if (!space_wait_) {
+    return;
+  }
+  update_space_wait();
+  const TimePoint now = context_.clock.now();
+  const Duration wait_time = now - space_wait_->start_time;
+  const Duration min_wait_time = kMinSpaceWaitRoundCount * get_heartbeat_period(context_.get_record().members.size());
+  if (result ? !is_requested_ && wait_time >= min_wait_time && std::exchange(space_wait_->needs_compaction, true)
+             : !result.has_error(ErrorCode::kConflict)) {
     count_probe<"control.futile_wait_for_space">();
-    const TimePoint now = context_.clock.now();
-    next_wait_time_ = now + 9 * (now - *std::exchange(wait_start_time_, std::nullopt) + kRetryDelay);
+    space_wait_.reset();
+    next_wait_time_ = now + 9 * (wait_time + kRetryDelay);
     futile_sweep_cut_ = get_newest_cut(context_.get_record());
   }
 }
 
 // `measure_disk_space` counts a holder that has not reported to this leader as full.
 bool Reclaimer::lacks_room_for_blobs() const {
-  return !measure_disk_space(context_).has_room_for_blobs() &&
+  const DiskSpace space = measure_disk_space(context_);
+  return !space.has_room_for_blobs() && !has_room_without_full_disk(context_, space) &&
          std::ranges::all_of(list_holders(context_.get_record()),
                              [this](NodeId node) { return context_.monitor.get_health(node).report.has_value(); });
 }

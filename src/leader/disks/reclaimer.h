@@ -32,6 +32,8 @@ class Reclaimer : public AsyncScope {
   bool may_free_space() const;
   /// Whether the credit exceeds the space for that reason. A writer that stalls then starts a sweep.
   void set_credit_kept(bool is_credit_kept) { is_credit_kept_ = is_credit_kept; }
+  /// Whether writers wait for the space that the commit of the flushing checkpoint will free.
+  bool do_writers_await_commit() const;
   /// Whether a sweep is requested, or more than a tenth of the used space was written since the last one.
   bool may_have_much_garbage() const;
   /// Names what holds the space that writers wait for, once nothing more can be freed. Otherwise it is empty.
@@ -49,8 +51,10 @@ class Reclaimer : public AsyncScope {
   bool lacks_checkpoint_space() const;
   bool is_flushing_cut() const;
   bool is_any_writer_stalled() const;
-  /// Ends the wait of writers for a sweep that has not freed much of `used_bytes`.
-  void judge_sweep(const Result<>& result, uint64_t used_bytes);
+  /// Begins `space_wait_`, or begins it again if the used space or the dirty pages have changed.
+  void update_space_wait();
+  /// Ends `space_wait_` if the sweep has failed, or if neither sweeps nor a compaction have changed anything.
+  void judge_sweep(const Result<>& result);
   bool are_all_nodes_present() const;
   bool is_suspended() const { return suspension_token_.use_count() > 1; }
   bool is_sweep_due() const;
@@ -80,8 +84,16 @@ class Reclaimer : public AsyncScope {
   /// The epoch of the last sweep that has listed its roots, or 0.
   Epoch sweep_epoch_ = 0;
   bool is_credit_kept_ = false;
-  /// Since when sweeps have run for writers that have kept their credit.
-  std::optional<TimePoint> wait_start_time_;
+  /// The sweeps that have run since `start_time` for writers that have kept their credit, with no progress.
+  struct SpaceWait {
+    TimePoint start_time;
+    /// Those of `DiskSpace` at `start_time`.
+    uint64_t used_bytes = 0;
+    uint64_t flush_bytes = 0;
+    /// Sweeps alone have not helped, so the pressure is kExhausted until the wait ends.
+    bool needs_compaction = false;
+  };
+  std::optional<SpaceWait> space_wait_;
   /// Until then, or until the next cut, writers that lack space write pages back instead of waiting.
   TimePoint next_wait_time_;
   CutId futile_sweep_cut_ = kNoCut;
