@@ -30,7 +30,8 @@ The last column says whether the medians differ by more than the range (maximum 
 A run's figure for `sums` and `jacobi-small` is the median of three jobs, and that for the files is the median of three steps. The 256-node clusters had
 3 MB/s disks and 25 MB/s links, and each of their freezes was followed by a restore and a successful check of the data.
 
-`outage.py --faults none` printed a redundancy of 0 in all six runs, where `docs/performance.md` has 2 for release 66acf68. The cause was not investigated.
+`outage.py --faults none` printed a redundancy of 0 in all six runs, where `docs/performance.md` has 2 for release 66acf68. That is correct: these disks were in `/dev/shm`, which survives no power cut.
+On 16 nodes, the same command prints 2 on ext4 and 0 in `/dev/shm`.
 
 ## Commands
 

@@ -2,13 +2,12 @@
 
 ## Failing seeds
 
-At 3ba315a6, 2 of the 10,000 seeds from 11000001 failed. They, and the earlier ones below, have no fix or scripted test. A seed replays only on the code that it names.
+At 3ba315a6, 2 of the 10,000 seeds from 11000001 failed: [L1080](bugs/L1080-node-reaches-only-previous-leader.md) and [H1081](bugs/H1081-oracle-restarts-time-of-outage.md).
+At f4d6f811, the 2,000 from 12000001 passed. The earlier ones below have no fix or scripted test. A seed replays only on the code that it names.
 The causes are inferred.
 
 | Seed and code | What happens | What is known |
 |---|---|---|
-| 11000168 | No freeze completes during view changes. | Two laptops that reach only the old leader stay unreachable for the new one. By the log, their relay is not replaced. |
-| 11005290 | A freeze cuts inside a step 24 ms before half of its time. | Not diagnosed. It may be [L432](bugs/L432-early-cut-on-upper-bound.md)'s fourth cause. |
 | 7000240 at 81981bc8 | A file has records twice; the simulator's fault | A dropped node woke and flushed. A simulated flush does not wait for the lease, as a real write does. |
 | 7004704 at 81981bc8 | An access after a group's rollback; the simulator's fault | The simulated mapping disconnects no client, and a restore of all groups ended the oracle's allowance. The oracle now allows that until the node's rollback ends. A second reader (a model) found that it can hide no stale read, and 30 real group restores showed no late access. |
 | 755 with `--ranks 3`, before "Wait half of a freeze's time" | An alarm of 1 s, just after a restore, ended its wait 25 ms too early. | It was not repeated after the second fix of [L432](bugs/L432-early-cut-on-upper-bound.md). |
@@ -62,7 +61,3 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 ## Possible regressions of speed
 
 `floe import` reached 0.76 GB/s at 2481d0bb and 1.34 at f58a96d, and the `uneven` case 1.31 against 1.44 at 66acf68. They did not run side by side, so the machine may be the cause.
-
-## Redundancy after an alarm
-
-`outage.py --faults none` printed a redundancy of 0 in three runs each of 3ba315a6 and e49007a7 ([the runs](cost-of-failing-safe.md)). docs/performance.md has 2, for 66acf68. The cause is unknown.

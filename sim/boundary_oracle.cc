@@ -20,7 +20,9 @@ void BoundaryOracle::add_request(Duration timeout, std::weak_ptr<void> token) {
 
 void BoundaryOracle::record_capture(Participant& participant, Duration ups_runtime) {
   if (participant.get_directive().is_freezing && ups_runtime != kForever) {
-    add_request(ups_runtime, {});
+    // The request had that runtime and the time that has passed since the alarm, and began then.
+    const Duration elapsed_time = was_alarmed_ ? world_.scheduler.now() - alarm_time_ : 0s;
+    add_request(ups_runtime - elapsed_time, {});
   }
   if (participant.get_directive().is_freezing && participant.get_jobs().capture_jobs(0).has_unheld_job) {
     mid_step_point_ = {participant.get_generation(), participant.get_directive().epoch};
@@ -35,6 +37,7 @@ void BoundaryOracle::handle_commit(const ClusterRecord& record) {
   }
   // Only the leader learns the deadline of a UPS or of a shutdown. That of the first attempt binds all later ones.
   if (!std::exchange(was_alarmed_, record.is_alarmed) && record.is_alarmed) {
+    alarm_time_ = world_.scheduler.now();
     const TimePoint deadline(Duration(record.cut_deadline.nanoseconds()));
     const bool is_known = record.cut_deadline.term() == record.term;
     add_request(is_known ? deadline - world_.get_machine(record.leader).clock.now() : 0s, {});

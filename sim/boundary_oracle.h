@@ -39,6 +39,8 @@ class BoundaryOracle {
   /// The generation and the epoch of the last capture of a job inside a step, until its freeze is checked.
   std::optional<std::pair<Generation, Epoch>> mid_step_point_;
   TimePoint mid_step_capture_time_;
+  /// When the record last became alarmed.
+  TimePoint alarm_time_;
   bool was_running_ = false;
   bool was_alarmed_ = false;
 };

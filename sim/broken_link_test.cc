@@ -79,6 +79,32 @@ TEST_F(BrokenLinkTest, AlarmDropsAnIdleNodeThatNoRelayReaches) {
   expect_restored({kNode3});
 }
 
+// Seed 11000168 of 3ba315a6.
+TEST_F(BrokenLinkTest, NewLeaderFindsAWriterThatReachesOnlyThePreviousLeader) {
+  constexpr NodeId kRelayedWriter{7};
+  start_with_unsaved_writes({});
+  cluster_operator->set_entry_node(kNode1);
+  get_fabric().get_options().relay_delay = kRelayFailoverTime;
+  const auto set_links_blocked = [this](NodeId node, bool is_blocked) {
+    for (const NodeId peer : subtract_nodes(cluster->get_world().get_node_ids(), {kNode0, kRelayedWriter})) {
+      is_blocked ? get_fabric().block(node, peer) : get_fabric().unblock(node, peer);
+      is_blocked ? get_fabric().block(peer, node) : get_fabric().unblock(peer, node);
+    }
+  };
+  const PageRun pages = get_saved_run(kRelayedWriter);
+  store_pages(kRelayedWriter, pages, 3);
+  run_for(1s);
+  set_links_blocked(kRelayedWriter, true);
+  set_links_blocked(kNode0, true);
+  run_for(3s);  // The last heartbeats of node 0 say that it has no route to the others.
+  ASSERT_NE(cluster->get_record().leader, kNode0);
+  set_links_blocked(kNode0, false);
+  expect_completed(raise_alarm());
+  ASSERT_FALSE(HasFailure());
+  expect_restored({});
+  expect_pages(kWriter, pages, 3);
+}
+
 // A member that is cut off from etcd's leader answers no request, like one that hangs.
 TEST_F(BrokenLinkTest, FreezeUsesTheEtcdMemberOfAnotherController) {
   start_with_unsaved_writes({});

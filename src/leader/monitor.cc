@@ -41,7 +41,17 @@ void Monitor::probe_unreachable_nodes() {
   std::vector<NodeId> proxies = list_participants(writer_.get_record());
   const std::vector<NodeId> nodes = select_unreachable(proxies);
   std::erase_if(proxies, [this](NodeId node) { return !is_answering(node) || node == messenger_.get_self(); });
+  // A node may reach only an earlier leader, which has relayed its links. That was a controller.
+  std::vector<NodeId> controllers;
+  if (clock_.now() >= next_controller_probe_time_) {
+    next_controller_probe_time_ = clock_.now() + kAnswerTimeout;
+    std::ranges::copy_if(writer_.get_record().controllers, std::back_inserter(controllers),
+                         [&](NodeId node) { return contains_node(proxies, node); });
+  }
   for (const NodeId node : nodes) {
+    for (const NodeId controller : controllers) {
+      probe_through_proxy(node, controller).detach();
+    }
     // A node that `mark_unreachable` named has no grace, since an election or a formation has also found it silent.
     const NodeHealth& health = get_health(node);
     if (!proxies.empty() && health.silence_start_time && health.grace_end_time > *health.silence_start_time &&
@@ -56,8 +66,11 @@ Future<> Monitor::probe_through_proxy(NodeId node, NodeId proxy) {
   const wire::ProxyProbeRequestT request{.node = node};
   const auto reply = co_await messenger_.call<wire::ProbeReplyT>(proxy, request, kAnswerTimeout);
   if (NodeHealth& health = health_[node]; reply.is_generation_member && health.silence_start_time) {
-    health.grace_end_time = std::min(std::max(health.grace_end_time, send_time + kAnswerTimeout),
-                                     *health.silence_start_time + kMaxGraceTime);
+    health.proxy = proxy;
+    if (health.grace_end_time > *health.silence_start_time) {
+      health.grace_end_time = std::min(std::max(health.grace_end_time, send_time + kAnswerTimeout),
+                                       *health.silence_start_time + kMaxGraceTime);
+    }
   }
   co_return Ok{};
 }
@@ -118,7 +131,7 @@ void Monitor::add_relay_hints(const std::vector<NodeId>& nodes, wire::HeartbeatT
     const NodeId relay = dialed_relay != NodeId::kNone ? dialed_relay : get_report(node).leader_relay;
     if (relay != NodeId::kNone || !is_reachable(node)) {
       heartbeat.indirect_nodes.push_back(node);
-      heartbeat.relays.push_back(is_reachable(node) ? relay : NodeId::kNone);
+      heartbeat.relays.push_back(is_reachable(node) ? relay : get_health(node).proxy);
     }
   }
 }

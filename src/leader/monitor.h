@@ -15,6 +15,8 @@ struct NodeHealth {
   std::optional<TimePoint> silence_start_time;
   /// Until then the silence counts as 0, because another node may reach the node, or does.
   TimePoint grace_end_time;
+  /// The last node that has reached it during the silence, and so can relay its links.
+  NodeId proxy = NodeId::kNone;
   uint64_t last_round = 0;
   /// From the last report of the process that takes part in the generation.
   uint32_t last_task_count = 0;
@@ -69,7 +71,7 @@ class Monitor : public AsyncScope {
 
  private:
   Future<Jobs> send_heartbeat(Duration timeout, bool include_jobs, bool is_periodic);
-  /// Extends the `grace_end_time` of the unreachable `node` if `proxy` reaches it.
+  /// If `proxy` reaches the unreachable `node`, records that and extends any grace.
   Future<> probe_through_proxy(NodeId node, NodeId proxy);
   void probe_unreachable_nodes();
   void add_relay_hints(const std::vector<NodeId>& nodes, wire::HeartbeatT& heartbeat) const;
@@ -84,6 +86,7 @@ class Monitor : public AsyncScope {
   Function<void(wire::HeartbeatT&)> prepare_heartbeat_;
   mutable std::map<NodeId, NodeHealth> health_;
   uint64_t round_ = 0;
+  TimePoint next_controller_probe_time_;
   std::optional<TimePoint> urgent_detach_time_;
   std::optional<TimePoint> quorum_loss_time_;
   Condition reported_;
