@@ -117,8 +117,11 @@ int predict_verified_redundancy(const LeaderContext& context, const std::vector<
 Future<> verify_returned_disks(AsyncScope& scope, const LeaderContext& context, Store& store) {
   TimePoint retry_time = TimePoint::max();
   Duration retry_delay = kMinRetryDelay;
+  bool have_disks_changed = false;
   while (true) {
-    co_await context.monitor.wait_for_reports();
+    if (!std::exchange(have_disks_changed, false)) {
+      co_await context.monitor.wait_for_reports();
+    }
     VerifiedDisks disks = survey_disks(context);
     if (!have_same_disks(disks, context.verified_disks)) {
       context.verified_disks = {};
@@ -145,6 +148,7 @@ Future<> verify_returned_disks(AsyncScope& scope, const LeaderContext& context, 
     spdlog::debug("with the disks of returned nodes, the stored pages have a redundancy of {}", disks.redundancy);
     retry_time = is_intact ? TimePoint::max() : context.clock.now() + retry_delay;
     retry_delay = std::min(2 * retry_delay, context.options.deadline);
+    have_disks_changed = !have_same_disks(disks, survey_disks(context));
     context.verified_disks = std::move(disks);
   }
 }
