@@ -98,6 +98,7 @@ std::vector<NodeId> Participant::list_preferred_homes(const std::vector<NodeId>&
 wire::HostSurveyT Participant::survey_node(uint64_t job_id) const {
   wire::HostSurveyT survey = survey_pages(space_, job_id, credit_.estimate_dirty_capacity());
   survey.machine_name = get_machine_name(options_.address);
+  survey.credit_stall_seconds = to_seconds(space_.get_dirty_budget().get_stall_time());
   if (is_flushing_cut(directive_)) {
     survey.bulk_transfer_age_seconds = 0;
   } else if (const std::optional<TimePoint> time = space_.get_last_bulk_transfer_time()) {
