@@ -350,6 +350,7 @@ void Participant::apply_directive(wire::DirectiveT directive) {
   store_.set_reads_paused(directive_.must_pause_reads);
   update_detach_priority();
   storage_.set_reservation_open(is_flushing_cut(directive_));
+  store_.set_checkpoint_active(is_flushing_cut(directive_) && !directive_.is_freezing && !is_freeze_pending());
   if (is_flushing_cut(previous)) {
     space_.get_pages().last_bulk_transfer_time = clock_.now();
   }

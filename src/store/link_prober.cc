@@ -96,11 +96,14 @@ Future<std::optional<double>> LinkProber::find_higher_rate(std::vector<NodeId> p
 }
 
 Future<std::optional<double>> LinkProber::measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
-                                                                 double expected_rate, bool yields_to_stripes) {
+                                                                 double expected_rate, bool yields_to_stripes,
+                                                                 double known_rate) {
   const double total_size = expected_rate * kSustainedProbeSeconds;
   const auto probe = std::make_shared<SustainedProbe>();
   probe->remaining_count = peers.size() - std::min(spare_count, std::min<size_t>(kMaxParityCount, peers.size() - 1));
   probe->yields_to_stripes = yields_to_stripes;
+  probe->first_message_size = std::clamp(static_cast<uint64_t>(known_rate * kSustainedProbeSeconds) / peers.size(),
+                                         kMinSustainedMessageSize, kMaxProbeSize);
   auto promise = std::make_shared<Promise<>>();
   Future<> completion = promise->get_future();
   for (const NodeId peer : peers) {
@@ -127,7 +130,7 @@ Future<double> LinkProber::send_part(std::shared_ptr<SustainedProbe> probe, Node
   const Clock& clock = client_.get_clock();
   const TimePoint start = clock.now();
   uint64_t sent_size = 0;
-  uint64_t message_size = kMinSustainedMessageSize;
+  uint64_t message_size = probe->first_message_size;
   while (sent_size < size && probe->remaining_count > 0 &&
          (sent_size == 0 || clock.now() - start < kMaxSustainedProbeTime)) {
     if (probe->yields_to_stripes && window_.get_in_flight_bytes() != 0) {

@@ -23,14 +23,17 @@ class LinkProber : public AsyncScope {
   Future<std::optional<double>> find_higher_rate(std::vector<NodeId> peers, double known_rate);
   /// Sends half a second of `expected_rate` in equal parts to `peers`, as a flush does, and returns the rate at which
   /// all but the `spare_count` slowest took theirs. With `yields_to_stripes`, it has no result once one is in flight.
+  /// It begins with small messages, or with those that `known_rate` allows, whose rate depends less on the latency.
   Future<std::optional<double>> measure_sustained_rate(std::vector<NodeId> peers, size_t spare_count,
-                                                       double expected_rate, bool yields_to_stripes);
+                                                       double expected_rate, bool yields_to_stripes,
+                                                       double known_rate = 0);
 
  private:
   struct SustainedProbe {
     size_t remaining_count = 0;  ///< The peers that must still take their part. 0 also after a failure.
     double lowest_rate = std::numeric_limits<double>::max();
     bool yields_to_stripes = true;
+    uint64_t first_message_size = 0;
     Buffer zeros;
   };
 

@@ -321,6 +321,8 @@ Future<> Store::verify_drain_rate(double required_rate, bool is_retry) {
   return components_->writer.verify_drain_rate(required_rate, is_retry);
 }
 
+void Store::set_checkpoint_active(bool is_active) { components_->writer.set_checkpoint_active(is_active); }
+
 std::vector<wire::Location> Store::get_open_stripes() const { return components_->writer.get_open_stripes(); }
 
 Future<> Store::mark_stripes(Epoch epoch, std::vector<wire::Location> stripes) {

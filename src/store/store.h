@@ -106,6 +106,8 @@ class Store : public PageStore, public AsyncScope {
   /// that call this at the same time each find their share of a common bottleneck, such as a rack's uplink.
   /// With `is_retry`, it does nothing unless an earlier call has lowered the rate.
   Future<> verify_drain_rate(double required_rate, bool is_retry);
+  /// A checkpoint beside running tasks lowers the drain rate only at its end, unless it is far too slow.
+  void set_checkpoint_active(bool is_active);
 
   // Reclamation. At the stop point that begins `epoch`, each node lists its roots and calls mark_stripes. Once that has
   // succeeded on every node, each calls sweep_stripes. A node calls set_epoch before it lists its roots, and has by

@@ -172,17 +172,17 @@ Future<wire::Location> StripeWriter::write_compressed_pages(Buffer blocks, uint6
     count_probe<"store.zero_stripe">();
     co_return wire::Location();
   }
-  const wire::Location stripe = co_await write_page_blocks(std::move(blocks));
+  const wire::Location stripe = co_await write_page_blocks(std::move(blocks), page_count);
   co_return advance_location(stripe, compute_density(stripe.stripe_page_count(), page_count) * kMaxStripePageCount);
 }
 
-Future<wire::Location> StripeWriter::write_page_blocks(Buffer blocks) {
-  const wire::Location stripe = co_await write_blocks(blocks);
+Future<wire::Location> StripeWriter::write_page_blocks(Buffer blocks, uint64_t raw_page_count) {
+  const wire::Location stripe = co_await write_blocks(blocks, raw_page_count);
   on_written_(stripe, std::move(blocks));
   co_return stripe;
 }
 
-Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
+Future<wire::Location> StripeWriter::write_blocks(Buffer blocks, uint64_t raw_page_count) {
   const uint32_t page_count = count_stripe_pages(blocks);
   window_.add_stripe(blocks.size(), get_full_stripe_size());
   for (uint32_t attempt_index = 0;;) {
@@ -191,8 +191,9 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
       co_await sleep_for(clock_, kWriteRetryDelay);
       continue;
     }
-    const auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
+    auto completion = co_await attempt_write(*stripe, blocks, attempt_index).as_result();
     if (completion) {
+      completion->page_byte_count = std::max<uint64_t>(raw_page_count, page_count) * kPageSize;
       selector_.record_disk_latency(completion->disk_latency);
       get_trace().add_stripe(clock_.now(), *completion, window_.get_in_flight_bytes());
       window_.complete_stripe(*completion);
@@ -202,6 +203,7 @@ Future<wire::Location> StripeWriter::write_blocks(Buffer blocks) {
       if (window_.get_slow_rate()) {
         adopt_slow_rate().detach();
       }
+      start_requested_probe();
       co_return *stripe;
     }
     count_probe<"store.rewritten_stripe">();
@@ -381,6 +383,38 @@ Future<> StripeWriter::adopt_slow_rate() {
   co_return Ok{};
 }
 
+void StripeWriter::set_checkpoint_active(bool is_active) {
+  if (std::exchange(is_checkpoint_active_, is_active) == is_active) {
+    return;
+  }
+  is_active ? window_.hold_path_rate(get_drain_rate()) : window_.release_path_rate();
+  start_requested_probe();
+}
+
+void StripeWriter::start_requested_probe() {
+  if (window_.get_unprobed_range() && !std::exchange(is_probing_for_window_, true)) {
+    probe_link_for_window().detach();
+  }
+}
+
+Future<> StripeWriter::probe_link_for_window() {
+  const std::vector<NodeId> peers = list_probe_peers(SIZE_MAX);
+  const double amplification = get_link_amplification();
+  const WriteWindow::RateRange range = *window_.get_unprobed_range();
+  // One low result may be a stall of a process, so it does not lower the path rate. A freeze has no time for a probe.
+  const double min_rate = kMinVerifiedFraction * std::min(range.high, *window_.get_path_rate());
+  double rate = 0;
+  for (int attempt = 0; attempt < 2 && rate < min_rate && !peers.empty() && !storage_.is_flush_urgent(); ++attempt) {
+    const std::optional<double> sample = co_await prober_.measure_sustained_rate(
+        peers, count_spare_holders(), range.high * amplification, false, range.low * amplification);
+    rate = std::max(rate, sample.value_or(0) / amplification);
+    spdlog::info("a probe of the link attained {:.2f} of {:.2f} MB/s", rate / 1e6, range.high / 1e6);
+  }
+  is_probing_for_window_ = false;
+  window_.set_link_rate(rate);
+  co_return Ok{};
+}
+
 std::vector<wire::Location> StripeWriter::get_open_stripes() const {
   std::vector<wire::Location> stripes;
   for (const auto& [id, stripe] : open_stripes_) {
@@ -486,6 +520,7 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
   }
   const size_t spare_count = count_spare_holders();
   const double amplification = get_link_amplification();
+  window_.set_required_rate(required_rate);
   const double path_rate = *window_.get_path_rate();
   const double link_rate = std::max(path_rate, is_path_shared_ ? get_probed_link_rate() : 0);
   required_rate = std::max(required_rate, is_path_shared_ ? kMaxVerifiedGrowth * path_rate : 0);
@@ -515,6 +550,7 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
     rate = std::clamp(std::min(total_rate, sustained_link_rate_), rate, expected_rate);
   }
   if ((may_lower && rate < min_rate) || (is_path_shared_ && rate / amplification > *window_.get_path_rate())) {
+    spdlog::info("a verification of the link attained {:.2f} of {:.2f} MB/s", rate / 1e6, expected_rate / 1e6);
     is_path_shared_ = true;
     window_.set_path_rate(rate / amplification);
   }

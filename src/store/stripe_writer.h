@@ -40,8 +40,9 @@ class StripeWriter : public AsyncScope {
   uint64_t get_full_stripe_size() const;
   /// The pages that are expected to make a full stripe.
   uint32_t get_stripe_capacity() const;
-  /// Stores `blocks` as they are. The stripe stays open until `close_stripe`.
-  Future<wire::Location> write_blocks(Buffer blocks);
+  /// Stores `blocks` as they are. The stripe stays open until `close_stripe`. `raw_page_count` is the number of pages
+  /// that they hold, if they are compressed.
+  Future<wire::Location> write_blocks(Buffer blocks, uint64_t raw_page_count = 0);
   /// The same, but compresses `pages` first.
   Future<wire::Location> write_pages(Buffer pages);
   /// The two halves of `write_pages`, as PageStore describes them.
@@ -55,9 +56,10 @@ class StripeWriter : public AsyncScope {
   Future<> probe_drain_rate();
   Future<> refine_drain_rate(bool is_simultaneous);
   Future<> verify_drain_rate(double required_rate, bool is_retry);
+  void set_checkpoint_active(bool is_active);
 
  private:
-  Future<wire::Location> write_page_blocks(Buffer blocks);
+  Future<wire::Location> write_page_blocks(Buffer blocks, uint64_t raw_page_count = 0);
   /// Asks each holder of the own set for its status.
   Future<> ping_own_holders();
   /// Begins the trace if there is none.
@@ -75,6 +77,9 @@ class StripeWriter : public AsyncScope {
   Future<> check_relay_progress(NodeId relay, TimePoint start, Duration min_delay, std::weak_ptr<void> open_call);
   /// Lowers the path rate to that of a slow flush, once a probe has shown that the link is slow and did not just stall.
   Future<> adopt_slow_rate();
+  void start_requested_probe();
+  /// Gives the window the probe that it has requested, beside any stripes.
+  Future<> probe_link_for_window();
   std::vector<NodeId> list_probe_peers(size_t max_count);
   /// The holders that a stripe can do without, if they straggle.
   size_t count_spare_holders() const;
@@ -110,6 +115,8 @@ class StripeWriter : public AsyncScope {
   /// cause, and a further rewrite would only load it more.
   bool has_abandoned_relay_ = false;
   bool is_confirming_slowdown_ = false;
+  bool is_probing_for_window_ = false;
+  bool is_checkpoint_active_ = false;
   /// The rate of the last probe that confirmed a slow flush, and until when that holds.
   double slow_link_rate_ = 0;
   TimePoint slowdown_end_time_;

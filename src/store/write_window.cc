@@ -37,6 +37,25 @@ constexpr double kPathSlowdownFraction = 0.75;
 /// and the faults of running tasks, and one node with a low dirty limit throttles a whole job.
 constexpr Duration kMinSlowdownDuration = 3s;
 constexpr Duration kThroughputPeriod = 2s;
+/// A probe holds for this long. That doubles with each one that finds the link saturated, since it delays the stripes.
+constexpr Duration kLinkRateLifetime = 5s;
+constexpr uint32_t kMaxFutileProbeCount = 4;
+/// A held rate ends once pages have become durable at under half of it for this long.
+constexpr Duration kMaxHeldSlowdownDuration = 5s;
+/// A dirty limit follows the rate only within a fifth.
+constexpr double kRequiredRateMargin = 1.25;
+
+void add_completion(WriteWindow::Completion& total, const WriteWindow::Completion& completion) {
+  total.byte_count += completion.byte_count;
+  total.page_byte_count += completion.page_byte_count;
+  total.latency += completion.latency;
+  total.disk_latency += completion.disk_latency;
+  total.is_contended |= completion.is_contended;
+}
+
+bool is_limited_by_other_writers(const WriteWindow::Completion& total) {
+  return total.is_contended && 2 * total.disk_latency > total.latency;
+}
 
 }  // namespace
 
@@ -79,7 +98,11 @@ void WriteWindow::reset_if_idle() {
     stripe_count_ = kInitialStripeCount;
     min_stripe_count_ = 0;
     is_saturated_ = false;
-    reset_time_ = clock_.now();
+    reset_time_ = link_rate_expiry_time_ = clock_.now();
+    futile_probe_count_ = 0;
+    if (held_rate_) {
+      held_rate_->slowdown_start_time.reset();
+    }
   }
 }
 
@@ -99,6 +122,9 @@ void WriteWindow::add_stripe(uint64_t byte_count, uint64_t stripe_size) {
   if (in_flight_bytes_ == 0 && clock_.now() - last_completion_time_ > 1ms) {
     sample_.reset();
     busy_period_ = {.start = clock_.now()};
+  }
+  if (held_rate_ && !held_rate_->slowdown_start_time) {
+    held_rate_->slowdown_start_time = clock_.now();
   }
   stripe_size_ = stripe_size;
   in_flight_bytes_ += byte_count;
@@ -123,18 +149,18 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   measure_path(completion, (is_window_full && reserved_bytes_ <= in_flight_bytes_) ||
                                2 * (in_flight_bytes_ + completion.byte_count) > get_size());
   measure_busy_period(completion);
-  raise_path_rate_to_throughput(completion.byte_count);
+  raise_path_rate_to_throughput(completion);
+  check_held_rate();
   if (unconfirmed_rate_ && in_flight_bytes_ + reserved_bytes_ == 0) {
     path_rate_ = std::exchange(unconfirmed_rate_, std::nullopt);
+    spdlog::info("the path to the holders has slowed to {:.2f} MB/s at the end of a flush", *path_rate_ / 1e6);
   }
   capacity_.notify_all();
 }
 
 void WriteWindow::measure_busy_period(const Completion& completion) {
   Completion& total = busy_period_.total;
-  total.byte_count += completion.byte_count;
-  total.latency += completion.latency;
-  total.disk_latency += completion.disk_latency;
+  add_completion(total, completion);
   ++busy_period_.stripe_count;
   slow_rate_.reset();
   const Duration elapsed = clock_.now() - busy_period_.start;
@@ -152,15 +178,92 @@ void WriteWindow::measure_busy_period(const Completion& completion) {
   }
 }
 
+// The window grows until a queue has formed. Stripes that wait in one, or fill the largest window, show the rate
+// itself.
+WriteWindow::RateRange WriteWindow::get_rate_range(double stored_rate, const Completion& total,
+                                                   uint32_t stripe_count) const {
+  const double stored_fraction =
+      static_cast<double>(total.byte_count) / static_cast<double>(std::max(total.page_byte_count, total.byte_count));
+  const bool is_path_saturated =
+      !is_limited_by_other_writers(total) && total.latency >= kTargetLatency * 3 / 4 * stripe_count;
+  const bool has_filled_window =
+      2 * stored_rate * to_seconds(total.latency) >= static_cast<double>(size_limit_ * stripe_count);
+  if (stored_fraction > kPathSlowdownFraction || is_path_saturated || has_filled_window) {
+    return {stored_rate, stored_rate};
+  }
+  return {stored_rate,
+          std::max(stored_rate, std::min(stored_rate / stored_fraction, kRequiredRateMargin * required_rate_))};
+}
+
+std::optional<double> WriteWindow::choose_rate(RateRange range) {
+  if (held_rate_ && !held_rate_->awaits_probe) {
+    return range.low;  // The probe follows the checkpoint.
+  }
+  if (range.high > range.low && clock_.now() >= link_rate_expiry_time_) {
+    unprobed_range_ = range;
+    return std::nullopt;
+  }
+  return std::clamp(link_rate_, range.low, range.high);
+}
+
+void WriteWindow::set_link_rate(double bytes_per_second) {
+  const bool is_futile = bytes_per_second <= std::exchange(unprobed_range_, std::nullopt).value_or(RateRange{}).low;
+  link_rate_ = bytes_per_second;
+  link_rate_expiry_time_ = clock_.now() + kLinkRateLifetime * (is_futile ? 1 << futile_probe_count_ : 1);
+  futile_probe_count_ = is_futile ? std::min(futile_probe_count_ + 1, kMaxFutileProbeCount) : 0;
+  if (held_rate_ && held_rate_->awaits_probe) {
+    path_rate_ = std::max(*path_rate_, std::min({link_rate_, held_rate_->rate, held_rate_->max_page_rate}));
+    held_rate_.reset();
+  }
+  const std::optional<RateRange> sample = std::exchange(deferred_sample_, std::nullopt);
+  const std::optional<double> rate = sample ? choose_rate(*sample) : std::nullopt;
+  if (!rate || *rate >= kPathSlowdownFraction * *path_rate_) {
+    return;
+  }
+  if (in_flight_bytes_ + reserved_bytes_ == 0) {
+    lower_path_rate(*rate);
+  } else {
+    unconfirmed_rate_ = rate;
+  }
+}
+
+void WriteWindow::hold_path_rate(double bytes_per_second) {
+  if (path_rate_) {
+    held_rate_ = HeldRate{.rate = std::min(bytes_per_second, required_rate_)};
+  }
+}
+
+void WriteWindow::release_path_rate() {
+  if (held_rate_ && *path_rate_ < std::min(held_rate_->rate, held_rate_->max_page_rate)) {
+    held_rate_->awaits_probe = true;
+    unprobed_range_ = RateRange{*path_rate_, held_rate_->rate};
+  } else {
+    held_rate_.reset();
+  }
+}
+
+void WriteWindow::check_held_rate() {
+  if (held_rate_ && held_rate_->slowdown_start_time &&
+      clock_.now() - *held_rate_->slowdown_start_time > kMaxHeldSlowdownDuration && *path_rate_ < held_rate_->rate) {
+    spdlog::info("the checkpoint's pages became durable at under half of {:.2f} MB/s", held_rate_->rate / 1e6);
+    held_rate_.reset();
+  }
+}
+
 void WriteWindow::lower_path_rate(double bytes_per_second) {
+  if (bytes_per_second < kPathSlowdownFraction * *path_rate_) {
+    spdlog::info("the path to the holders has slowed to {:.2f} MB/s, as a probe confirms", bytes_per_second / 1e6);
+  }
   path_rate_ = std::min(*path_rate_, bytes_per_second);
   has_sampled_path_ = true;
   slow_rate_.reset();
 }
 
 // A writer that waits for its compression never fills the window, and would otherwise keep a low rate for good.
-void WriteWindow::raise_path_rate_to_throughput(uint64_t completed_bytes) {
-  throughput_.byte_count += static_cast<int64_t>(completed_bytes);
+void WriteWindow::raise_path_rate_to_throughput(const Completion& completion) {
+  throughput_.byte_count += static_cast<int64_t>(completion.byte_count);
+  add_completion(throughput_.total, completion);
+  ++throughput_.stripe_count;
   const Duration elapsed = clock_.now() - throughput_.start;
   if (elapsed < kThroughputPeriod) {
     return;
@@ -172,12 +275,27 @@ void WriteWindow::raise_path_rate_to_throughput(uint64_t completed_bytes) {
   if (unconfirmed_rate_) {
     unconfirmed_rate_ = std::max(*unconfirmed_rate_, rate);
   }
+  if (held_rate_) {
+    const double page_rate = static_cast<double>(throughput_.total.page_byte_count) / to_seconds(elapsed);
+    held_rate_->max_page_rate = std::max(held_rate_->max_page_rate, page_rate);
+    if (2 * page_rate >= held_rate_->rate) {
+      held_rate_->slowdown_start_time = clock_.now();
+    }
+  }
+  if (const RateRange range = get_rate_range(rate, throughput_.total, throughput_.stripe_count);
+      path_rate_ && range.high > std::max(range.low, *path_rate_) && choose_rate(range) > range.low) {
+    path_rate_ = std::max(*path_rate_, *choose_rate(range));
+    unconfirmed_rate_.reset();
+  }
   throughput_ = {.start = clock_.now(), .byte_count = -static_cast<int64_t>(in_flight_bytes_)};
 }
 
 std::optional<double> WriteWindow::get_path_rate() const {
-  return path_rate_ ? std::optional(apply_rate_limit(*path_rate_, router_.get_network().get_rate_limit()))
-                    : std::nullopt;
+  if (!path_rate_) {
+    return std::nullopt;
+  }
+  return apply_rate_limit(std::max(*path_rate_, held_rate_ ? held_rate_->rate : 0),
+                          router_.get_network().get_rate_limit());
 }
 
 // Up to half of the bytes in flight have been sent, so a window that grows leaves a range of possible rates. Returns
@@ -203,21 +321,34 @@ void WriteWindow::measure_path(const Completion& completion, bool is_window_full
     return;
   }
   Completion& total = sample_->total;
-  total.byte_count += completion.byte_count;
-  total.latency += completion.latency;
-  total.disk_latency += completion.disk_latency;
-  total.is_contended |= completion.is_contended;
+  add_completion(total, completion);
   const Duration elapsed = clock_.now() - sample_->start;
   if (++sample_->stripe_count < kMinSampleStripeCount || elapsed < kMinSampleDuration) {
     return;
   }
-  const double rate = get_sample_rate();
-  const bool is_limited_by_others = total.is_contended && 2 * total.disk_latency > total.latency;
-  if (!path_rate_ || rate > *path_rate_ || !is_limited_by_others) {
+  double rate = get_sample_rate();
+  if (!path_rate_ || rate > *path_rate_ || !is_limited_by_other_writers(total)) {
+    if (rate < path_rate_) {
+      const RateRange range = get_rate_range(rate, total, sample_->stripe_count);
+      const std::optional<double> chosen_rate = choose_rate(range);
+      if (!chosen_rate) {
+        deferred_sample_ = range;
+        return;
+      }
+      rate = *chosen_rate;
+    }
     const bool has_slowed = rate < kPathSlowdownFraction * path_rate_.value_or(rate);
     if (has_slowed && has_sampled_path_ && elapsed < kMinSlowdownDuration) {
       unconfirmed_rate_ = rate;
       return;
+    }
+    if (has_slowed) {
+      spdlog::info(
+          "the path to the holders has slowed to {:.2f} MB/s; in {:.1f} s it took {:.1f} MB as {:.1f} MB, with a mean "
+          "latency of {:.0f} ms, {:.0f} at the disks",
+          rate / 1e6, to_seconds(elapsed), static_cast<double>(total.page_byte_count) / 1e6,
+          static_cast<double>(total.byte_count) / 1e6, 1e3 * to_seconds(total.latency) / sample_->stripe_count,
+          1e3 * to_seconds(total.disk_latency) / sample_->stripe_count);
     }
     unconfirmed_rate_.reset();
     path_rate_ = has_slowed ? rate : (path_rate_.value_or(rate) + rate) / 2;

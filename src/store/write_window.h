@@ -13,6 +13,10 @@ namespace floe::store {
 /// The window of bytes in flight grows while stripes complete within a target latency, and shrinks otherwise. That
 /// keeps the bottleneck busy and every queue short, whether one node writes or all do. When many writers keep the
 /// queues above the target, each has its minimum window, and the disks serve them in proportion to those.
+///
+/// Compressed stripes give only a range for the path rate. The path has carried their stored bytes, and the writer has
+/// prepared all their pages. If the latter work was the limit, the path would carry more of pages that do not compress.
+/// A probe of the link chooses the rate within that range.
 class WriteWindow : public AsyncScope {
  public:
   struct Completion {
@@ -24,6 +28,14 @@ class WriteWindow : public AsyncScope {
     Duration batch_duration{};
     /// Whether its holders had fragments of other writers queued.
     bool is_contended = false;
+    /// The size of its pages before compression.
+    uint64_t page_byte_count = 0;
+  };
+
+  /// The path rates that some completions allow.
+  struct RateRange {
+    double low = 0;
+    double high = 0;
   };
 
   /// The other writers of this node's set.
@@ -66,6 +78,20 @@ class WriteWindow : public AsyncScope {
   std::optional<double> get_slow_rate() const { return slow_rate_; }
   void lower_path_rate(double bytes_per_second);
 
+  /// The rate that the dirty pages may need. No probe or hold aims much higher.
+  void set_required_rate(double bytes_per_second) { required_rate_ = bytes_per_second; }
+  /// The range of the compressed stripes that await a probe and `set_link_rate`, if any do.
+  std::optional<RateRange> get_unprobed_range() const { return unprobed_range_; }
+  /// The stored bytes per second that the probe has attained, or 0 if it had no result.
+  void set_link_rate(double bytes_per_second);
+
+  /// A checkpoint shares the processors with the tasks and with their copies of its pages, which a freeze does not. So
+  /// until its end, the path rate stays at least `bytes_per_second`, up to the required rate, as long as pages become
+  /// durable at half of that. The flush time has the margin for such a slowdown.
+  void hold_path_rate(double bytes_per_second);
+  /// If the checkpoint has lowered the rate, the hold lasts until a probe has measured the link.
+  void release_path_rate();
+
  private:
   /// The completions of a period in which the window stayed full.
   struct Sample {
@@ -82,6 +108,8 @@ class WriteWindow : public AsyncScope {
     TimePoint start;
     /// Less the bytes that were in flight at `start`, which may have crossed the path earlier.
     int64_t byte_count = 0;
+    uint32_t stripe_count = 0;
+    Completion total;
   };
 
   /// The completions since `start`, during which some stripe was always in flight.
@@ -91,12 +119,25 @@ class WriteWindow : public AsyncScope {
     Completion total;
   };
 
+  struct HeldRate {
+    double rate = 0;
+    /// The highest throughput of pages during the hold, and since when stripes have not attained half of `rate`.
+    double max_page_rate = 0;
+    std::optional<TimePoint> slowdown_start_time;
+    bool awaits_probe = false;
+  };
+
   void reset_if_idle();
   uint64_t get_size() const;
   double get_sample_rate() const;
   void measure_path(const Completion& completion, bool is_window_full);
   void measure_busy_period(const Completion& completion);
-  void raise_path_rate_to_throughput(uint64_t completed_bytes);
+  void check_held_rate();
+  void raise_path_rate_to_throughput(const Completion& completion);
+  /// `stripe_count` stripes with the sums `total` have attained `stored_rate`.
+  RateRange get_rate_range(double stored_rate, const Completion& total, uint32_t stripe_count) const;
+  /// Returns nothing, and requests a probe, unless a recent one chooses a rate within `range`.
+  std::optional<double> choose_rate(RateRange range);
 
   Clock& clock_;
   const wire::Router& router_;
@@ -119,6 +160,15 @@ class WriteWindow : public AsyncScope {
   std::optional<double> path_rate_;
   /// That of a slow sample which is still short. It replaces `path_rate_` if the writes end first.
   std::optional<double> unconfirmed_rate_;
+  double required_rate_ = 0;
+  std::optional<HeldRate> held_rate_;
+  /// The result of the last probe, until when it holds, and how many in a row have shown no more than the stripes.
+  double link_rate_ = 0;
+  TimePoint link_rate_expiry_time_;
+  uint32_t futile_probe_count_ = 0;
+  /// The range that awaits a probe, and that of a sample which may lower the path rate.
+  std::optional<RateRange> unprobed_range_;
+  std::optional<RateRange> deferred_sample_;
   bool has_sampled_path_ = false;
   bool is_saturated_ = false;  ///< Enough nodes of the set write to keep its disks busy.
 };
