@@ -18,6 +18,8 @@ constexpr size_t kJudgedWindowCount = 2;
 /// As fractions of a step: a smaller gain is not pursued, and a smaller loss is not undone.
 constexpr double kMinGain = 0.04;
 constexpr double kMinUndoneLoss = 0.1;
+/// A gain of this fraction also counts for the time since the last judged window: start-up, cuts and reloads.
+constexpr double kMinClearGain = 0.2;
 constexpr double kBackoffFactor = 3;
 constexpr int kMaxUselessMoveCount = 8;
 /// Noise alone reaches the threshold of a move once in about e^(2 * this) windows.
@@ -29,13 +31,16 @@ constexpr double kStreamedBytesPerSecond = 300e6;
 
 /// A host without tasks is not measured, so its `slowness` returns to 1 with this time constant, and it is tried again.
 constexpr Duration kSlownessLifetime = 10min;
+/// A trial of a host that is still slow costs two moves, so that time constant is at least this many moves.
+constexpr int kSlownessLifetimeMoveCount = 100;
 
-void forget_idle_hosts(PlacementProblem& problem, Duration elapsed_time) {
+void forget_idle_hosts(PlacementProblem& problem, Duration elapsed_time, Duration move_time) {
   std::vector<bool> has_task(problem.hosts.size());
   for (const TaskLoad& task : problem.tasks) {
     has_task[problem.find_host(task.node)] = true;
   }
-  const double exponent = std::exp(-to_seconds(elapsed_time) / to_seconds(kSlownessLifetime));
+  const Duration lifetime = std::max(kSlownessLifetime, kSlownessLifetimeMoveCount * move_time);
+  const double exponent = std::exp(-to_seconds(elapsed_time) / to_seconds(lifetime));
   for (size_t index = 0; index < has_task.size(); ++index) {
     problem.hosts[index].slowness = std::pow(problem.hosts[index].slowness, has_task[index] ? 1 : exponent);
   }
@@ -63,11 +68,11 @@ void LoadBalancer::update_period(const PlacementProblem& problem) {
   plan_ = placement_ = std::move(placement);
   mean_costs_.assign(placement_.size(), 0);
   window_count_ = quiet_window_count_ = 0;
-  lost_time_ = 0;
+  lost_time_ = unjudged_time_ = 0;
 }
 
 std::optional<TaskPlacement> LoadBalancer::add_window(PlacementProblem& problem, std::span<const TaskSample> samples,
-                                                      Duration length) {
+                                                      Duration length, Duration unmeasured_time) {
   update_period(problem);
   const std::vector<double> costs = estimate_costs(problem, samples);
   const double weight = 1.0 / static_cast<double>(std::min(++window_count_, kAveragedWindowCount));
@@ -83,7 +88,7 @@ std::optional<TaskPlacement> LoadBalancer::add_window(PlacementProblem& problem,
   }
   problem = fit_load_model(std::move(problem), prior_nodes_, mean_costs_);
   if (window_count_ >= 2 * kJudgedWindowCount) {
-    forget_idle_hosts(problem, length);
+    forget_idle_hosts(problem, length, last_move_time_);
     prior_ = problem;
     prior_nodes_.clear();
   }
@@ -102,7 +107,10 @@ std::optional<TaskPlacement> LoadBalancer::add_window(PlacementProblem& problem,
   if (must_undo) {
     gain = 1 - baseline_->step_time / step_time;
   }
-  lost_time_ = std::max(0.0, lost_time_ + (gain - kMinGain) * to_seconds(length));
+  unjudged_time_ += to_seconds(unmeasured_time + length);
+  const bool is_clear_gain = gain >= kMinClearGain && useless_move_count_ == 0;
+  lost_time_ = std::max(0.0, lost_time_ + (gain - kMinGain) * (is_clear_gain ? unjudged_time_ : to_seconds(length)));
+  unjudged_time_ = window_count_ == 1 ? unjudged_time_ : 0;
   quiet_window_count_ = lost_time_ > 0 && useless_move_count_ == 0 ? 0 : quiet_window_count_ + 1;
 
   TaskPlacement target = must_undo ? baseline_->placement : plan_;

@@ -17,8 +17,9 @@ class LoadBalancer {
  public:
   /// Updates the `work` and `slowness` of `problem`, whose tasks are all on its hosts. They are those of the last call,
   /// or else earlier estimates. Returns a placement if the tasks should move to it now.
+  /// `unmeasured_time` is how long the job has run between the last window or move and this window.
   std::optional<TaskPlacement> add_window(PlacementProblem& problem, std::span<const TaskSample> samples,
-                                          Duration length);
+                                          Duration length, Duration unmeasured_time = {});
   /// The length of the next window, which grows while there is nothing to gain.
   Duration get_window_length() const;
 
@@ -50,6 +51,8 @@ class LoadBalancer {
   TaskPlacement plan_;
   double last_gain_ = 0;
   double lost_time_ = 0;
+  /// The seconds of this period for which no plan has been judged.
+  double unjudged_time_ = 0;
 
   double gain_variance_ = 0;
   TaskPlacement requested_placement_;

@@ -22,6 +22,23 @@ class LoadBalancerTest : public testing::Test {
     estimated_ = actual;
   }
 
+  /// Has 3 tasks of 2 GB on each of 100 hosts with 3 slots, but 2 on the last 12. Every tenth host is starved, up to
+  /// `starved_count`.
+  void create_large_job(size_t starved_count) {
+    constexpr uint64_t kPageCount = 500'000;
+    for (size_t host = 0; host < 100; ++host) {
+      actual.hosts.push_back({.node = to_node_id(host), .slot_count = 3, .max_touched_page_count = 3 * kPageCount});
+      actual.tasks.insert(actual.tasks.end(), host < 88 ? 3 : 2,
+                          {.node = to_node_id(host), .touched_page_count = kPageCount});
+    }
+    estimated_ = actual;
+    for (size_t index = 0; index < starved_count; ++index) {
+      actual.hosts[10 * index + 5].slowness = 2.6 - 0.15 * static_cast<double>(index);
+    }
+    window_length_ = 5s;
+    balancer_.record_move_time(40s);
+  }
+
   void draw_host_speeds() {
     for (HostCapacity& host : actual.hosts) {
       host.slowness = std::uniform_real_distribution(1.0, 3.0)(random_);
@@ -32,9 +49,10 @@ class LoadBalancerTest : public testing::Test {
   size_t run_for(Duration duration) {
     size_t move_count = 0;
     while (duration > 0s) {
-      const Duration length = balancer_.get_window_length();
+      const Duration length = window_length_.value_or(balancer_.get_window_length());
       duration -= length;
-      if (const auto placement = balancer_.add_window(estimated_, measure_window(), length)) {
+      if (const auto placement =
+              balancer_.add_window(estimated_, measure_window(), length, std::exchange(unmeasured_time, 0s))) {
         ++move_count;
         for (size_t index = 0; index < placement->size(); ++index) {
           actual.tasks[index].node = estimated_.tasks[index].node = (*placement)[index];
@@ -52,6 +70,8 @@ class LoadBalancerTest : public testing::Test {
   }
 
   PlacementProblem actual;
+  /// Precedes the next window.
+  Duration unmeasured_time{};
   /// The standard deviation of the logarithm of a host's speed in a window.
   double host_noise = 0.03;
   /// The factor by which something that the balancer does not model prolongs a step.
@@ -76,6 +96,7 @@ class LoadBalancerTest : public testing::Test {
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the tests are repeatable.
   PlacementProblem estimated_;
   LoadBalancer balancer_;
+  std::optional<Duration> window_length_;
 };
 
 TEST_F(LoadBalancerTest, NoiseAloneMovesNothing) {
@@ -113,6 +134,26 @@ TEST_F(LoadBalancerTest, FollowsAHostThatSlowsDownAndRecovers) {
     EXPECT_LE(run_for(1min), 2);
     EXPECT_LT(get_excess_factor(), 1.05);
   }
+}
+
+TEST_F(LoadBalancerTest, EmptiesStarvedHostsInTheSecondWindowAfterALongStartUp) {
+  create_large_job(3);
+  unmeasured_time = 90s;
+  EXPECT_EQ(run_for(10s), 1);
+  EXPECT_EQ(predict_step_time(actual, actual.get_current_placement()), 1);
+}
+
+TEST_F(LoadBalancerTest, LongStartUpDoesNotTurnNoiseIntoAMove) {
+  create_large_job(0);
+  host_noise = 0.1;
+  unmeasured_time = 1h;
+  EXPECT_EQ(run_for(1min), 0);
+}
+
+TEST_F(LoadBalancerTest, ScarceSlotsGoToTheSlowestHostsWhichAreNotSoonTriedAgain) {
+  create_large_job(7);
+  EXPECT_EQ(run_for(20min), 1);
+  EXPECT_DOUBLE_EQ(predict_step_time(actual, actual.get_current_placement()), actual.hosts[45].slowness);
 }
 
 TEST_F(LoadBalancerTest, UndoesHarmfulMovesAndTriesThemEverMoreRarely) {
