@@ -75,6 +75,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "jobs.hand_over_withdrawn",
     "jobs.interrupted_across_steps",
     "jobs.move_timeout",
+    "jobs.moved_for_throttle",
     "jobs.new_host_lost",
     "jobs.report_redirected",
     "jobs.retired_process_killed",

@@ -49,7 +49,8 @@ HostRank compute_rank(const PlacementProblem& problem, size_t host_index, const 
                              ? get_count_per_slot(total_count) * host.slowness * load.get_mean_work()
                              : 0,
           .density = get_count_per_slot(load.task_count) * std::max(host.slowness, kSpreadTolerance),
-          .other_task_count = host.other_task_count};
+          .other_task_count = host.other_task_count,
+          .limit_deficit = host.limit_deficit};
 }
 
 }  // namespace floe

@@ -45,6 +45,7 @@ struct HostRank {
   /// The job's tasks for each slot, weighted by the slowness of a host that is clearly slow.
   double density = 0;
   size_t other_task_count = 0;
+  double limit_deficit = 0;
 
   auto operator<=>(const HostRank&) const = default;
 };

@@ -18,6 +18,23 @@ constexpr const char* kPlacementLockName = "";
 /// An estimate serves only speed, so a bad one must not keep a stored job from running.
 double sanitize_estimate(double value) { return std::isnan(value) ? 1 : std::clamp(value, 1e-12, 1e12); }
 
+void set_limit_deficits(std::vector<HostCapacity>& hosts) {
+  constexpr double kMinDeficit = 0.2;  // Limits follow the measured rates only within this fraction.
+  std::vector<uint64_t> limits;
+  std::ranges::transform(hosts, std::back_inserter(limits), &HostCapacity::max_written_page_count);
+  std::erase(limits, UINT64_MAX);
+  if (limits.empty()) {
+    return;
+  }
+  const auto median = limits.begin() + std::ssize(limits) / 2;
+  std::ranges::nth_element(limits, median);
+  for (HostCapacity& host : hosts) {
+    const double deficit =
+        1 - static_cast<double>(host.max_written_page_count) / static_cast<double>(std::max<uint64_t>(*median, 1));
+    host.limit_deficit = deficit >= kMinDeficit ? deficit : 0;
+  }
+}
+
 }  // namespace
 
 JobPlacer::JobPlacer(wire::Messenger& messenger, Clock& clock, const JobCluster& cluster, wire::JobRecordT& record,
@@ -110,11 +127,14 @@ PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destination
       host.other_task_count = found->second.other_task_count;
       if (const auto& limits = found->second.page_limits) {
         host.max_touched_page_count = limits->touched_count();
-        host.max_written_page_count = limits->written_count();
       }
+      host.max_written_page_count = get_max_written_count(found->second);
     }
+    host.max_written_page_count =
+        std::min(host.max_written_page_count, throttle_tracker_.get_page_limit(node, clock_.now()));
     host.slot_count = std::max<size_t>(core_count / thread_count, 1);
   }
+  set_limit_deficits(problem.hosts);
   for (const wire::HostEstimate& estimate : record_.host_estimates) {
     if (const size_t index = problem.find_host(estimate.node()); index < problem.hosts.size()) {
       problem.hosts[index].slowness = sanitize_estimate(estimate.slowness());
@@ -129,24 +149,60 @@ PlacementProblem JobPlacer::build_problem(const std::vector<NodeId>& destination
   return problem;
 }
 
+PlacementProblem JobPlacer::build_surveyed_problem(const std::vector<NodeId>& destinations, Surveys surveys) {
+  std::vector<NodeId> unanswered_nodes = destinations;
+  std::erase_if(unanswered_nodes, [&](NodeId node) { return surveys.contains(node); });
+  for (const NodeId node : unanswered_nodes) {
+    surveys.insert(surveys_.extract(node));
+  }
+  surveys_ = std::move(surveys);
+  PlacementProblem problem = build_problem(destinations);
+  for (const NodeId node : unanswered_nodes) {
+    problem.hosts[problem.find_host(node)].max_touched_page_count = 0;
+  }
+  return problem;
+}
+
+// A node writes pages back from 15/16 of its dirty limit on, and the leader grants 13/12 of a working set.
+uint64_t JobPlacer::get_max_written_count(const wire::HostSurveyT& survey) {
+  return survey.page_limits ? survey.page_limits->written_count() / 13 * 12 : UINT64_MAX;
+}
+
 void JobPlacer::store_estimates(const PlacementProblem& problem) {
   record_.task_estimates.assign(record_.tasks.size(), {1, {}});
   for (auto task = problem.tasks.begin(); const uint32_t index : list_active_tasks()) {
     record_.task_estimates[index] = {task->work, {task->touched_page_count, task->written_page_count}};
     ++task;
   }
-  record_.host_estimates.clear();
+  // Without its estimate, a slow node that has missed a survey would return as a new one, and take its share.
+  std::erase_if(record_.host_estimates, [&](const wire::HostEstimate& estimate) {
+    return !silent_nodes_.contains(estimate.node()) || problem.find_host(estimate.node()) < problem.hosts.size();
+  });
   for (const HostCapacity& host : problem.hosts) {
     record_.host_estimates.emplace_back(host.slowness, host.node);
   }
+  std::ranges::sort(record_.host_estimates, {}, &wire::HostEstimate::node);
 }
 
-Future<JobPlacer::Surveys> JobPlacer::survey_nodes(std::vector<NodeId> nodes) {
+bool JobPlacer::is_plan_valid(const PlacementProblem& problem) const {
+  if (!balance_plan_ || balance_plan_->placement.size() != problem.tasks.size()) {
+    return false;
+  }
+  const auto is_as_assumed = [&](NodeId node, const TaskLoad& task) {
+    const size_t host = problem.find_host(node);
+    const auto assumed = std::ranges::lower_bound(balance_plan_->hosts, node, {}, &HostCapacity::node);
+    return node == task.node ||
+           (host < problem.hosts.size() && problem.hosts[host].other_task_count == assumed->other_task_count);
+  };
+  return std::ranges::equal(balance_plan_->placement, problem.tasks, is_as_assumed);
+}
+
+Future<JobPlacer::Surveys> JobPlacer::survey_nodes(std::vector<NodeId> nodes, Duration timeout) {
   const wire::SurveyHostRequestT request{.job_id = record_.id};
   std::vector<Future<wire::HostSurveyT>> replies;
   replies.reserve(nodes.size());
   for (const NodeId node : nodes) {
-    replies.push_back(messenger_.call<wire::HostSurveyT>(node, request, PlacementAgent::kSurveyTimeout));
+    replies.push_back(messenger_.call<wire::HostSurveyT>(node, request, timeout));
   }
   Surveys surveys;
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -178,7 +234,7 @@ Future<> JobPlacer::poll_silent_node(NodeId node) {
   Surveys surveys;
   while (surveys.empty() && std::ranges::binary_search(cluster_.get_task_hosts(), node)) {
     co_await sleep_for(clock_, PlacementAgent::kSurveyTimeout);
-    surveys = co_await survey_nodes(nodes);
+    surveys = co_await survey_nodes(nodes, PlacementAgent::kSurveyTimeout);
   }
   silent_nodes_.erase(node);
   if (!surveys.empty()) {
@@ -201,6 +257,9 @@ bool JobPlacer::update_destinations() {
 }
 
 Future<> JobPlacer::begin_placement() {
+  if (cluster_.is_freeze_pending()) {
+    balance_plan_.reset();  // The flush needs the links.
+  }
   if (const std::vector<NodeId> destinations = list_destinations();
       destinations.size() <= 1 || (!balance_plan_ && !has_new_destinations(destinations))) {
     co_return Ok{};
@@ -209,7 +268,7 @@ Future<> JobPlacer::begin_placement() {
   const wire::LockPlacementRequestT request{.job_id = record_.id};
   std::ignore = co_await messenger_.call(lock_node_, request, kPlacementLockTimeout).as_result();
   const std::vector<NodeId> destinations = list_destinations();
-  surveys_ = co_await survey_nodes(destinations);
+  surveys_ = co_await survey_nodes(destinations, PlacementAgent::kSurveyTimeout);
   exclude_silent_nodes(destinations);
   co_return Ok{};
 }
@@ -220,17 +279,13 @@ Result<std::vector<wire::TaskRecord>> JobPlacer::plan_placement() const {
     return make_error(ErrorCode::kUnavailable, "no node can host tasks: all are leaving, detached or unreachable");
   }
   const PlacementProblem problem = build_problem(destinations);
-  const auto is_as_assumed = [](const HostCapacity& host, const HostCapacity& assumed) {
-    return host.node == assumed.node && host.other_task_count == assumed.other_task_count;
-  };
   TaskPlacement placement = problem.get_current_placement();
   if (!placement.empty() && has_new_destinations(destinations)) {
     placement = spread_tasks(problem);
     if (!std::ranges::is_sorted(placement)) {
       count_probe<"jobs.placed_without_contiguous_blocks">();
     }
-  } else if (balance_plan_ && balance_plan_->placement.size() == placement.size() &&
-             std::ranges::equal(problem.hosts, balance_plan_->hosts, is_as_assumed)) {
+  } else if (is_plan_valid(problem)) {
     placement = balance_plan_->placement;
   }
   std::vector<wire::TaskRecord> tasks = record_.tasks;
@@ -246,6 +301,8 @@ std::vector<NodeId> JobPlacer::stream_pages(const std::vector<wire::TaskRecord>&
     if (new_tasks[index].node() != record_.tasks[index].node()) {
       moves_by_source[record_.tasks[index].node()].emplace_back(index, new_tasks[index].node());
       move_start_time_ = clock_.now();
+      unmeasured_start_time_.reset();
+      throttle_tracker_.record_relief(record_.tasks[index].node(), clock_.now());
     }
   }
   const std::vector<NodeId> task_hosts = cluster_.get_task_hosts();
@@ -265,6 +322,8 @@ std::vector<NodeId> JobPlacer::stream_pages(const std::vector<wire::TaskRecord>&
 
 void JobPlacer::end_placement() {
   balance_plan_.reset();
+  ++placement_count_;
+  throttle_tracker_.clear_readings();
   store_estimates(build_problem(list_destinations()));
 }
 

@@ -46,6 +46,9 @@ struct HostCapacity {
   uint64_t max_written_page_count = UINT64_MAX;
   /// Whether the host has no task, and was no destination at the job's last placement.
   bool has_joined = false;
+  /// The fraction by which the dirty limit is below that of the median host, or 0 if it is about as high. Before a step
+  /// has been measured, only that shows a slow link or processor.
+  double limit_deficit = 0;
 
   /// Returns how many times longer a step takes with `task_count` equal tasks than with one task on a free slot.
   double get_sharing_factor(size_t task_count) const;
