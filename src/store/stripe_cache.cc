@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kMaxArenaSize = DiscardableMemory::kReusedSize;
 constexpr uint64_t kMinArenaCount = 8;
 constexpr uint64_t kMaxBacklogSize = uint64_t{128} << 20;
+/// A cache of this size takes no new memory for loaded stripes. That would be a quarter of the processor time of every
+/// reload, and serve only a rollback before the next checkpoint.
+constexpr uint64_t kMaxSizeForLoads = uint64_t{64} << 20;
 
 std::vector<uint32_t> copy_with_checksums(const store::StripeParts& parts, const Buffer& destination) {
   std::vector<uint32_t> checksums(destination.size() / kPageSize);
@@ -142,7 +145,9 @@ void StripeCache::add_stripe(const wire::Location& stripe, Buffer blocks, Admiss
 }
 
 Future<Buffer> StripeCache::add_loaded_stripe(const wire::Location& stripe, store::StripeParts parts) {
-  std::optional<Buffer> destination = reserve_entry(stripe, parts.get_size(), Admission::kPinned);
+  const bool is_admitted = size_ < kMaxSizeForLoads || std::ranges::any_of(arenas_, &Arena::is_stale);
+  std::optional<Buffer> destination =
+      is_admitted ? reserve_entry(stripe, parts.get_size(), Admission::kPinned) : std::nullopt;
   return destination ? fill_entry(stripe.stripe(), std::move(parts), *std::move(destination))
                      : std::move(parts).concatenate(compute_);
 }

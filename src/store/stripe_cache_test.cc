@@ -112,6 +112,26 @@ TEST_F(StripeCacheTest, LoadedStripeIsReturnedEvenWithoutRoom) {
   EXPECT_TRUE(blocks->as_text() == make_blocks(1).as_text());
 }
 
+TEST_F(StripeCacheTest, LargeLoadTakesLittleNewMemoryButReusesStaleArenas) {
+  constexpr uint64_t kLoadedCount = 1024;  // 128 MiB
+  cache_.set_capacity(8 * kLoadedCount * kStripeSize);
+  const Buffer blocks = make_blocks(1);
+  const auto load_stripes = [&](uint64_t first_id) {
+    for (uint64_t id = first_id; id < first_id + kLoadedCount; ++id) {
+      Future<Buffer> load = cache_.add_loaded_stripe(make_location(id), store::StripeParts(blocks));
+      ASSERT_TRUE(world_.scheduler.run_until_ready(std::move(load), 1min)->as_text() == blocks.as_text());
+    }
+  };
+  load_stripes(1);
+  EXPECT_EQ(cache_.get_size(), 64 << 20);
+  EXPECT_FALSE(cache_.has_stripe(make_location(kLoadedCount)));
+
+  cache_.pin_stripes("", {});
+  load_stripes(10'000);
+  EXPECT_EQ(cache_.get_size(), 64 << 20);
+  EXPECT_TRUE(cache_.has_stripe(make_location(10'000)));
+}
+
 TEST_F(StripeCacheTest, PagesThatTheKernelHasReclaimedAreMisses) {
   const std::vector<wire::Location> cut = add_stripes(1, kStripeCount, Admission::kPinned);
   // Reclaims the arenas as memory pressure would. Only they are mapped with MADV_DONTFORK and MADV_DONTDUMP.
