@@ -690,9 +690,10 @@ contains
     type(floe_region), intent(out) :: region
     integer, intent(out), optional :: status
     character(:), allocatable :: problem
-    character(len(element_type) + 1, c_char), target :: c_element_type
+    character(len(element_type) + 2, c_char), target :: c_element_type
     integer(c_int64_t), target :: c_extents(15)
     type(array_layout) :: layout
+    integer(c_int) :: result
     if (element_size * product(real(extents, real64)) > 2.0_real64**62) problem = 'the size overflows'
     if (any(extents < 1)) problem = 'an extent is below 1'
     if (present(lower_bounds)) then
@@ -704,11 +705,22 @@ contains
                          status)
       return
     end if
-    c_element_type = element_type // c_null_char
     c_extents(:array_rank) = extents
     layout = array_layout(c_loc(c_element_type), c_loc(c_extents), array_rank, 1)
-    call report_status(c_open_array_region(client%handle, trim(name) // c_null_char, &
-                                           element_size * product(int(extents, c_size_t)), layout, region), status)
+    result = open_with_type(element_type)
+    ! Fortran has no unsigned integers. The last call sets the message of the first again.
+    if (result == FLOE_INVALID_ARGUMENT .and. index(element_type, 'int') == 1) then
+      result = open_with_type('u' // element_type)
+      if (result /= FLOE_OK) result = open_with_type(element_type)
+    end if
+    call report_status(result, status)
+  contains
+    integer(c_int) function open_with_type(type_name)
+      character(*), intent(in) :: type_name
+      c_element_type = type_name // c_null_char
+      open_with_type = c_open_array_region(client%handle, trim(name) // c_null_char, &
+                                           element_size * product(int(extents, c_size_t)), layout, region)
+    end function
   end subroutine
 
   integer(c_int) function run_step(task, user_data) bind(c, name='')

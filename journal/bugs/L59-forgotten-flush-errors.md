@@ -12,8 +12,7 @@ misses an error that another process has seen. libgfortran reports no error of a
 system that they are known to use, and syncs through it. `errno` after a Fortran flush fails the step.
 
 **Cost and limits.** Such a node cannot be detached until it restarts. The watched file systems cannot be unmounted
-while a task runs, and are synced when the last task exits. On a file system that no task is known to use, another
-program's `sync` can still consume the error. That case needs a loop device, so it has no test here.
+while a task runs, and are synced when the last task exits. [L1062](L1062-writeback-error-of-unwatched-file-system.md) added those of closed files.
 
 **Test.** `test_failed_sync_stays_named_after_the_tasks_have_left_the_node` in tests/test_task_files.py, and
 `test_failed_flush_fails_the_job` in tests/bindings/test_file_buffers.py.

@@ -195,13 +195,32 @@ def test_fortran_exchanges_random_sections_or_refuses(installation, shared_clust
     installation.run_job(shared_cluster.directory, f"--name={name}", "--tasks=1", "--", program)
 
 
-@pytest.mark.xfail(strict=True, reason="W955: the node takes Fortran order for a caller that has no unsigned type")
-def test_python_array_in_fortran_order_is_not_opened_with_another_sign(run_script):
-    output = run_script("""
+def test_fortran_opens_an_unsigned_array_as_integers(installation, shared_cluster, run_script, tmp_path):
+    run_script("floe.connect().open_array('unsigned', (3, 2), 'uint32')[:] = 7")
+    source = tmp_path / "unsigned.f90"
+    source.write_text("""
+        use floe
+        type(floe_client) :: client
+        integer, pointer :: counts(:, :)
+        real, pointer :: values(:, :)
+        integer :: status
+        call floe_connect(client)
+        call floe_open_array(client, 'unsigned', counts, [2, 3])
+        call floe_open_array(client, 'unsigned', values, [2, 3], status=status)
+        if (any(counts /= 7) .or. status /= floe_invalid_argument) error stop
+        end
+    """)
+    program = installation.compile_program(source)
+    installation.run_job(shared_cluster.directory, "--name=unsigned", "--tasks=1", "--", program)
+
+
+@pytest.mark.parametrize("recorded, requested", [("int32", "uint32"), ("uint32", "int32")])
+def test_python_array_in_fortran_order_is_not_opened_with_another_sign(run_script, recorded, requested):
+    output = run_script(f"""
         client = floe.connect()
-        client.open_array("signed", (2, 3), "int32", "F")[:] = -1
+        client.open_array("sign_{recorded}", (2, 3), "{recorded}", "F")
         try:
-            print(client.open_array("signed", (2, 3), "uint32", "F").max())
+            print(client.open_array("sign_{recorded}", (2, 3), "{requested}", "F").max())
         except floe.InvalidArgumentError:
             print("refused")
     """)

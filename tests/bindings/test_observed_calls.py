@@ -11,13 +11,24 @@ import pytest
 
 from harness import file_server, get_program, wait_until
 
-# open("log", O_WRONLY | O_CREAT | O_APPEND, 0644), write and exit on i386.
-APPENDER_OF_32_BITS = """.globl _start
-_start: mov $5, %eax; mov $path, %ebx; mov $02101, %ecx; mov $0644, %edx; int $0x80
-        mov %eax, %ebx; mov $4, %eax; mov $path, %ecx; mov $3, %edx; int $0x80
+# On i386: open("log", O_RDWR | O_CREAT, 0644), {calls} with that descriptor in ebx, and exit.
+PROGRAM_OF_32_BITS = """.globl _start
+_start: mov $5, %eax; mov $path, %ebx; mov $0102, %ecx; mov $0644, %edx; int $0x80; mov %eax, %ebx
+        {calls}
         mov $1, %eax; xor %ebx, %ebx; int $0x80
 path: .asciz "log"
+new_path: .asciz "moved"
+segment: .long path, 3
 """
+CALLS_OF_32_BITS = {
+    "write": "mov $4, %eax; mov $path, %ecx; mov $3, %edx; int $0x80",
+    "writev": "mov $146, %eax; mov $segment, %ecx; mov $1, %edx; int $0x80",
+    "pwrite64": "mov $181, %eax; mov $path, %ecx; mov $3, %edx; mov $70000, %esi; xor %edi, %edi; int $0x80",
+    "ftruncate64": "mov $194, %eax; mov $2, %ecx; xor %edx, %edx; int $0x80",
+    "rename": "mov $38, %eax; mov $path, %ebx; mov $new_path, %ecx; int $0x80",
+    "mmap2": "mov %ebx, %edi; mov $192, %eax; xor %ebx, %ebx; mov $4096, %ecx; mov $3, %edx; mov $1, %esi;"
+             "mov $20, %ebp; int $0x80; movb $65, (%eax)",
+}
 MAP_COUNTER = """
 import ctypes, mmap
 libc, descriptor = ctypes.CDLL(None), os.open("new", os.O_RDWR | os.O_CREAT)
@@ -48,11 +59,29 @@ def restore_after_command(cluster, jobs, command):
     return wait_until(get_settled_job, "the job runs a step or pauses")
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="needs i386 programs")
-def test_restore_names_the_directory_after_a_program_of_32_bits(cluster, jobs):
+def build_program_of_32_bits(directory, calls):
+    if platform.machine() != "x86_64":
+        pytest.skip("needs i386 programs")
+    subprocess.run("as --32 -o tool.o && ld -m elf_i386 -o tool tool.o", shell=True, text=True, cwd=directory,
+                   input=PROGRAM_OF_32_BITS.format(calls=calls), check=True)
+
+
+@pytest.mark.parametrize("call", CALLS_OF_32_BITS)
+def test_restore_undoes_the_change_of_a_program_of_32_bits(cluster, jobs, call):
+    build_program_of_32_bits(jobs.directory, CALLS_OF_32_BITS[call])
     cluster.create(1, checkpoint_interval="off")
-    subprocess.run("as --32 -o tool.o && ld -m elf_i386 -o tool tool.o", shell=True, input=APPENDER_OF_32_BITS,
-                   text=True, cwd=jobs.directory, check=True)
+    contents = b"records\n" * 20000
+    (jobs.directory / "log").write_bytes(contents)
+    job = restore_after_command(cluster, jobs, "cp log .cache/log && ./tool && ! cmp -s log .cache/log")
+    assert job["state"] == "running" and (jobs.directory / "log").read_bytes() == contents
+    assert not (jobs.directory / "moved").exists()
+    assert job["untruncated_files"] == ([str(jobs.directory / "log")] if call == "mmap2" else [])
+
+
+def test_restore_names_the_directory_after_an_untranslated_call_of_32_bits(cluster, jobs):
+    send_file = "mov $187, %eax; mov %ebx, %ecx; xor %edx, %edx; mov $1, %esi; int $0x80"
+    build_program_of_32_bits(jobs.directory, send_file)
+    cluster.create(1, checkpoint_interval="off")
     assert restore_after_command(cluster, jobs, "./tool")["untruncated_files"] == [f"{jobs.directory}/"]
 
 

@@ -109,6 +109,24 @@ def test_logs_are_found_after_undo_directory_has_changed(machine):
     assert_exact(machine, machine.wait_for_rollback(), {"log": "1\n"})
 
 
+def test_writeback_error_that_another_program_has_seen_is_named(machine):
+    backing, output = machine.directory / "backing", machine.directory / "output"
+    machine.run_on_machine(0, "sh", "-ec", f"""
+        mkdir {backing} {output}; mount -t tmpfs -o size=8m none {backing}
+        mkfs.ext4 -q -b4096 -O ^has_journal -E lazy_itable_init=0,nodiscard {backing}/image 64M
+        mount -o loop,errors=continue {backing}/image {output}
+    """)
+    machine.power_on()
+    machine.start_job()
+    machine.run_commands(f"head -c 16M /dev/zero > {output}/result")
+    users = [*machine.get_command_prefix(0), "find", "/proc", "-maxdepth", "3", "-path", "*/fd/*", "-lname", output]
+    wait_until(lambda: subprocess.run(users, capture_output=True).stdout, "the node watches the file system")
+    assert subprocess.run([*machine.get_command_prefix(0), "sync", "-f", output], capture_output=True).returncode != 0
+    machine.run_on_machine(0, "mount", "-o", "remount,size=80m", backing)
+    subprocess.run([*machine.get_command_prefix(0), "sync", "-f", output], capture_output=True)
+    assert f'"{output}/"' in machine.run("--json", "checkpoint").stdout
+
+
 def test_logs_go_to_the_working_directory_while_undo_directory_is_full(machine):
     undo_directory = machine.directory / "undo"
     machine.mount_disk(undo_directory, 8)

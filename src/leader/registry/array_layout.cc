@@ -74,13 +74,6 @@ bool is_shape_compatible(const wire::RegionT& region, const wire::OpenRegionRequ
   return std::ranges::includes(recorded, requested) || std::ranges::includes(requested, recorded);
 }
 
-bool is_type_compatible(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
-  // Fortran has no unsigned integers.
-  return region.element_type == request.element_type ||
-         (request.is_column_major && region.element_type == "u" + request.element_type) ||
-         (region.is_column_major && request.element_type == "u" + region.element_type);
-}
-
 bool is_untyped(const auto& layout) {
   return layout.element_type.empty() ||
          (layout.shape.size() == 1 && (layout.element_type == "uint8" || layout.element_type == "int8"));
@@ -105,7 +98,7 @@ Result<> validate_layout(const wire::OpenRegionRequestT& request) {
 
 Result<> check_layout_matches(const wire::RegionT& region, const wire::OpenRegionRequestT& request) {
   if (is_untyped(region) || is_untyped(request) ||
-      (is_type_compatible(region, request) && (request.size == 0 || is_shape_compatible(region, request)))) {
+      (region.element_type == request.element_type && (request.size == 0 || is_shape_compatible(region, request)))) {
     return Ok{};
   }
   return make_error(ErrorCode::kInvalidArgument, "region \"{}\" is an array of {}, not of {}", region.name,

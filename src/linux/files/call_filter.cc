@@ -23,6 +23,7 @@
 
 #include "ipc/file_calls.h"
 #include "ipc/unobserved_call.h"
+#include "linux/files/foreign_calls.h"
 
 namespace floe {
 namespace {
@@ -34,10 +35,6 @@ constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_X86_64;
 #else
 constexpr uint32_t kNativeArchitecture = AUDIT_ARCH_AARCH64;
 #endif
-/// The calls of i386 and of 32-bit ARM with which a program begins to change a file: write, open, creat, link, unlink,
-/// rename, mkdir, rmdir, symlink, the truncations, writev, pwrite64, and then those of each that take a directory.
-constexpr auto kForeignFileCalls = std::to_array<uint32_t>(
-    {4, 5, 8, 9, 10, 38, 39, 40, 83, 92, 93, 193, 194, 146, 181, 295, 296, 301, 302, 353, 322, 323, 328, 329, 382});
 
 /// No single call transfers more.
 constexpr uint64_t kMaxTransferSize = INT_MAX;
@@ -59,8 +56,9 @@ struct DescriptorMessage {
 /// Reads a call's arguments in the order of its signature. An invalid pointer makes the call kOther.
 class ArgumentReader {
  public:
-  explicit ArgumentReader(const seccomp_notif& notification)
-      : arguments_(notification.data.args), thread_id_(static_cast<pid_t>(notification.pid)) {}
+  /// `call` outlives this object.
+  ArgumentReader(const seccomp_data& call, pid_t thread_id)
+      : arguments_(call.args), thread_id_(thread_id), has_32_bits_(call.arch != kNativeArchitecture) {}
 
   uint64_t get_number(size_t index) const { return arguments_[index]; }
   int get_integer(size_t index) const { return static_cast<int>(arguments_[index]); }
@@ -90,7 +88,15 @@ class ArgumentReader {
   /// Arguments 1 and 2 are an array of iovec and its length.
   std::vector<iovec> read_segments() {
     std::vector<iovec> segments(std::clamp(get_integer(2), 0, IOV_MAX));
-    read_memory(1, segments.data(), segments.size() * sizeof(iovec));
+    if (!has_32_bits_) {
+      read_memory(1, segments.data(), segments.size() * sizeof(iovec));
+      return segments;
+    }
+    std::vector<std::array<uint32_t, 2>> fields(segments.size());
+    read_memory(1, fields.data(), fields.size() * sizeof(fields[0]));
+    std::ranges::transform(fields, segments.begin(), [](const auto& segment) {
+      return iovec{reinterpret_cast<void*>(uintptr_t{segment[0]}), segment[1]};
+    });
     return segments;
   }
 
@@ -109,6 +115,7 @@ class ArgumentReader {
 
   const __u64* arguments_;
   pid_t thread_id_;
+  bool has_32_bits_;
   bool is_valid_ = true;
   bool is_denied_ = false;
 };
@@ -302,10 +309,11 @@ CallFilter::CallFilter() {
   constexpr sock_filter kAllow{BPF_RET, 0, 0, SECCOMP_RET_ALLOW};
   constexpr sock_filter kNotify{BPF_RET, 0, 0, SECCOMP_RET_USER_NOTIF};
   constexpr sock_filter kLoadNumber{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)};
+  const std::vector<uint32_t> foreign_numbers = list_foreign_file_calls();
   instructions_ = {{BPF_LD | BPF_ABS, 0, 0, offsetof(seccomp_data, arch)},
-                   {BPF_JMP | BPF_JEQ, kForeignFileCalls.size() + 3, 0, kNativeArchitecture},
+                   {BPF_JMP | BPF_JEQ, static_cast<uint8_t>(foreign_numbers.size() + 3), 0, kNativeArchitecture},
                    kLoadNumber};
-  add_comparisons(kForeignFileCalls, instructions_);
+  add_comparisons(foreign_numbers, instructions_);
   // Of all mappings, only a shared one of a file can change that file.
   instructions_.insert(instructions_.end(), {kAllow,
                                              kNotify,
@@ -397,15 +405,17 @@ std::optional<std::string> read_written_bytes(const FileCall& call, uint64_t pos
 
 FileCall decode_file_call(const seccomp_notif& notification) {
   const auto thread_id = static_cast<pid_t>(notification.pid);
-  if (notification.data.arch != kNativeArchitecture) {
+  const std::optional<seccomp_data> data =
+      notification.data.arch == kNativeArchitecture ? notification.data : translate_foreign_call(notification.data);
+  if (!data) {
     return {.kind = Kind::kUnobservable, .thread_id = thread_id};
   }
-  ArgumentReader reader(notification);
-  FileCall call = decode_arguments(notification.data.nr, reader);
+  ArgumentReader reader(*data, thread_id);
+  FileCall call = decode_arguments(data->nr, reader);
   call.thread_id = thread_id;
   const bool is_read = call.kind == Kind::kExecute ||
                        (call.kind == Kind::kOpen && (call.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY &&
-                        notification.data.nr != SYS_openat2);
+                        data->nr != SYS_openat2);
   if (reader.is_denied() && !is_read) {
     return {.kind = Kind::kUnobservable, .thread_id = thread_id};
   }

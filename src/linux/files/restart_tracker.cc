@@ -38,17 +38,24 @@ bool RestartTracker::has_records_of_several_steps(const std::string& path) const
   return was_continuable(path) || step_outputs_.was_extended(path);
 }
 
+bool RestartTracker::may_lack_key(const std::string& path) const {
+  return observation_.is_resumed && !has_file_key(observation_, kRewriteTrackingKey) && initial_files_.contains(path) &&
+         !step_outputs_.was_written(path);
+}
+
 // SQLite empties its journals once the database has their records.
 bool RestartTracker::has_earlier_records(const ObservedFile& file) const {
   return file.size > 0 && !file.path.ends_with("-wal") && !file.path.ends_with("-journal") &&
-         !preserved_paths_.contains(file.path) && (was_continuable(file.path) || step_outputs_.had_records(file.path));
+         !preserved_paths_.contains(file.path) &&
+         (was_continuable(file.path) || step_outputs_.had_records(file.path) || may_lack_key(file.path));
 }
 
 // A single process would not run the start again. Its steps would do the same to the files that the job has not
 // written.
 bool RestartTracker::has_unpreserved_bytes(const ObservedFile& file) const {
   return observation_.is_resumed && S_ISREG(file.mode) && file.size > 0 && !preserved_paths_.contains(file.path) &&
-         (!state_.has_started || was_continuable(file.path) || step_outputs_.was_written(file.path));
+         (!state_.has_started || was_continuable(file.path) || step_outputs_.was_written(file.path) ||
+          may_lack_key(file.path));
 }
 
 Result<> RestartTracker::keep_earlier_records(const ObservedFile& file, bool may_link) {
@@ -104,6 +111,10 @@ void RestartTracker::handle_read_only_open(const FileCall& call) {
 
 Result<FileDescriptor> RestartTracker::handle_initial_open(const FileCall& call, const ObservedFile& file) {
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
+  InitialFile& initial = initial_files_[file.path];
+  if (!lacks_file_keys(observation_)) {
+    step_outputs_.report_tracking();
+  }
   FileDescriptor continued =
       preserved_paths_.contains(file.path) ? FileDescriptor() : streams_.handle_initial_open(call, file);
   if (is_truncating && !continued) {
@@ -113,7 +124,6 @@ Result<FileDescriptor> RestartTracker::handle_initial_open(const FileCall& call,
   if (observation_.is_resumed && file.size == 0) {
     preserved_paths_.insert(file.path);
   }
-  InitialFile& initial = initial_files_[file.path];
   if (file.mode == 0 && was_continuable(file.path) && !std::exchange(initial.has_lost_records, true)) {
     state_.add_event(FileEventKind::kDamaged, file.path);
   }
@@ -191,8 +201,10 @@ Result<> RestartTracker::handle_overwrite(const FileCall& call, const ObservedFi
   if ((state.flags & O_APPEND) != 0 || offset != (found == overwritten_sizes_.end() ? 0 : found->second)) {
     return Ok{};
   }
-  if (offset == 0 && !step_outputs_.has_changed(file.path) && has_records_of_several_steps(file.path) &&
-      step_outputs_.was_only_appended(file.path) && !streams_.is_positioned(file.path) && state_.has_started) {
+  if (offset == 0 && !step_outputs_.has_changed(file.path) &&
+      (may_lack_key(file.path) ||
+       (has_records_of_several_steps(file.path) && step_outputs_.was_only_appended(file.path))) &&
+      !streams_.is_positioned(file.path) && state_.has_started) {
     return keep_earlier_records(file);
   }
   if (offset + call.size > kMaxHeaderSize) {

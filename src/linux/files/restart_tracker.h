@@ -71,6 +71,8 @@ class RestartTracker {
   bool has_earlier_records(const ObservedFile& file) const;
   /// Whether the steps of an earlier process have appended to the file at `path`, after that process had truncated it.
   bool was_continuable(const std::string& path) const { return has_file_key(observation_, path); }
+  /// Whether the start has opened the file, and an earlier release may have omitted the key of its only write.
+  bool may_lack_key(const std::string& path) const;
   bool has_records_of_several_steps(const std::string& path) const;
   /// Whether the file may have bytes of an earlier process that this one has not preserved.
   bool has_unpreserved_bytes(const ObservedFile& file) const;

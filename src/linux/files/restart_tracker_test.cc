@@ -1,7 +1,6 @@
 // Runs the calls of a task's processes through the real FileCallHandler, and then as the kernel would.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -292,14 +291,32 @@ TEST(RestartTrackerTest, FileOfAReleaseWithoutKeysIsKeptAndNamed) {
   EXPECT_EQ(job.named_paths, std::set{job.get_path("history")});
 }
 
-// L912, an expected failure: the record is that of a job of 3ba315a6 whose freeze made the file's first write.
+// L912: the record is that of a job of 3ba315a6 whose freeze made the file's first write.
 TEST(RestartTrackerTest, StreamWhoseKeyAnEarlierReleaseOmittedIsNamed) {
+  for (const int flags : {O_WRONLY | O_TRUNC, O_RDWR}) {
+    TestJob job;
+    job.observation.is_resumed = true;
+    std::ofstream(job.get_path("history")) << "records\n";
+    {
+      TestProcess process(job);
+      process.open_file("history", flags);
+      process.begin_steps();
+      process.write_bytes("later\n");
+    }
+    EXPECT_EQ(read_file(job.get_path("history.floe-1")), "records\n");
+    EXPECT_EQ(job.named_paths, std::set{job.get_path("history")});
+  }
+}
+
+TEST(RestartTrackerTest, FileThatOnlyTheStartWritesIsNotNamed) {
   TestJob job;
-  job.observation.is_resumed = true;
-  std::ofstream(job.get_path("history")) << "records\n";
-  TestProcess(job).open_file("history", O_WRONLY | O_TRUNC);
-  EXPECT_NE(job.read_all_bytes().find("records"), std::string::npos);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.named_paths.size(), 1), "named_paths");
+  for (int process_count = 0; process_count < 2; ++process_count) {
+    TestProcess process(job);
+    process.open_file("parameters", O_WRONLY | O_TRUNC);
+    process.write_bytes("size 1\n");
+    process.begin_steps();
+  }
+  EXPECT_TRUE(job.named_paths.empty());
 }
 
 TEST(RestartTrackerTest, TruncationIsRefusedIfItsBytesCannotBeKept) {

@@ -78,9 +78,7 @@ void StepOutputTracker::note_write(const FileCall& call, const ObservedFile& fil
   if (offset < file.size) {
     report_key(file.path, kRewrittenFileSuffix, output.is_reported_as_rewritten);
   }
-  if (!std::exchange(has_reported_tracking_, true)) {
-    state_.add_event(FileEventKind::kContinuable, kRewriteTrackingKey);
-  }
+  report_tracking();
   // A Fortran unit overwrites its first record before it truncates the file.
   if (offset == output.overwritten_size) {
     output.overwritten_size += call.size;
@@ -127,6 +125,12 @@ void StepOutputTracker::add_step(const std::string& path, Output& output, uint64
     output.overwritten_size = 0;
   }
   report_key(path, kWrittenFileSuffix, output.is_reported_as_written);
+}
+
+void StepOutputTracker::report_tracking() {
+  if (!std::exchange(has_reported_tracking_, true)) {
+    state_.add_event(FileEventKind::kContinuable, kRewriteTrackingKey);
+  }
 }
 
 void StepOutputTracker::report_extension(const std::string& path) {

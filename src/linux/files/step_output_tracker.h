@@ -29,6 +29,8 @@ class StepOutputTracker {
 
   /// The process has read the earlier contents, so it may replace them without a loss.
   void adopt_contents(const std::string& path) { get_output(path).is_adopted = true; }
+  /// Reports kRewriteTrackingKey, once.
+  void report_tracking();
   /// Makes later processes keep the file, even if it looks like a snapshot.
   void report_extension(const std::string& path);
 

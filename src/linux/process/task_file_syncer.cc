@@ -65,11 +65,29 @@ void TaskFileSyncer::add_task(pid_t process_id, const TaskCommand& command, cons
   for (std::string& path : append_files_[process_id] = command.append_files) {
     path = find_link_target(targets, path);
   }
-  if (const Result<SyncPlans> plans = plan_syncs({}, list_command_paths(command, targets))) {
+  watch_directories(list_command_paths(command, targets));
+  if (!std::exchange(is_watching_written_files_, true)) {
+    watch_written_files().detach();
+  }
+}
+
+void TaskFileSyncer::watch_directories(std::set<std::string> directories) {
+  if (const Result<SyncPlans> plans = plan_syncs({}, std::move(directories))) {
     for (const auto& [key, plan] : *plans) {
       watch_file_system(key, plan);
     }
   }
+}
+
+Future<> TaskFileSyncer::watch_written_files() {
+  while (has_running_task()) {
+    if (std::set<std::string> directories = written_files_->take_new_directories(); !directories.empty()) {
+      watch_directories(std::move(directories));
+    }
+    co_await sleep_for(clock_, kMaxPollPeriod);
+  }
+  is_watching_written_files_ = false;
+  co_return Ok{};
 }
 
 void TaskFileSyncer::remove_exited_tasks() { std::erase_if(tasks_, has_task_exited); }

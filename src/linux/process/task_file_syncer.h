@@ -49,6 +49,9 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   void queue_sync(const std::string& key, SyncPlan plan, bool is_requested);
   Future<> run_syncs(std::string key);
   void watch_file_system(const std::string& key, const SyncPlan& plan);
+  void watch_directories(std::set<std::string> directories);
+  /// While a task runs, watches the file system of each file that it writes.
+  Future<> watch_written_files();
   /// Once no task runs, collects the errors of the watched file systems and closes them, so that they can be unmounted.
   Future<> release_file_systems();
   bool has_running_task() const;
@@ -69,6 +72,7 @@ class TaskFileSyncer final : public TaskFiles, public AsyncScope {
   /// The result of `list_volatile_files` at the last sync.
   std::set<std::string> volatile_files_;
   size_t planning_count_ = 0;
+  bool is_watching_written_files_ = false;
   std::map<std::string, PendingSync> pending_syncs_;
   /// The local file systems that running tasks are known to use, by the keys of SyncPlans.
   std::map<std::string, WatchedFileSystem> watched_file_systems_;
