@@ -32,8 +32,9 @@ class Preload : public ScriptedCluster {
  private:
   static Future<wire::StepResult> run_step(SimulatedProcess& process, SimulatedTask& task, SimulatedMachine& machine,
                                            Preload& test) {
+    const ClientThread thread{process.get_client(), 1};
     for (uint64_t offset = 0; task.get_step_index() == 0 && offset < 2 * kLevelPageCount; ++offset) {
-      co_await machine.mapping.store({process.get_client(), 1}, (test.first_page + offset) * kPageSize, 7);
+      co_await machine.mapping.store(thread, (test.first_page + offset) * kPageSize, 7);
     }
     test.has_written_levels_ = true;
     co_return co_await sleep_through_step(machine, 100ms);
