@@ -87,7 +87,9 @@ bool DiscardableMemory::needs_prefault() {
   MappingPool& pool = get_mapping_pool();
   const std::scoped_lock lock(pool.mutex);
   const size_t kept_count = pool.kept_mappings.size();
-  return kept_count < pool.prefault_target_count && pool.used_count + kept_count < pool.max_count;
+  // The limit follows the frames. Without a margin, each small rise and fall would unmap and touch a mapping again.
+  const size_t margin_count = 1 + pool.max_count / 8;
+  return kept_count < pool.prefault_target_count && pool.used_count + kept_count + margin_count < pool.max_count;
 }
 
 // MADV_POPULATE_WRITE would hold the lock of the address space throughout, and so block every mmap of other threads.

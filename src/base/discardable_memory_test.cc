@@ -36,7 +36,7 @@ TEST(DiscardableMemoryTest, KeepsMemoryForReuseWithinTheLimit) {
   EXPECT_EQ(DiscardableMemory::get_kept_size(), 0);
 }
 
-TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAtTheLimit) {
+TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAMarginBelowTheLimit) {
   constexpr size_t kSize = DiscardableMemory::kReusedSize;
   const auto prefault_repeatedly = [] {
     for (int index = 0; index < 5; ++index) {
@@ -45,7 +45,7 @@ TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAtTheLimit) {
     EXPECT_FALSE(DiscardableMemory::needs_prefault());
     return DiscardableMemory::get_kept_size();
   };
-  DiscardableMemory::set_reuse_limit(3 * kSize);
+  DiscardableMemory::set_reuse_limit(4 * kSize);
   EXPECT_EQ(prefault_repeatedly(), 0);
   DiscardableMemory::set_prefault_target(2 * kSize);
   EXPECT_EQ(prefault_repeatedly(), 2 * kSize);
@@ -53,6 +53,9 @@ TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAtTheLimit) {
     const DiscardableMemory first_object(kSize);
     const DiscardableMemory second_object(kSize);
     EXPECT_EQ(prefault_repeatedly(), kSize);
+    DiscardableMemory::set_reuse_limit(3 * kSize);
+    DiscardableMemory::set_reuse_limit(4 * kSize);
+    EXPECT_FALSE(DiscardableMemory::needs_prefault());
   }
   DiscardableMemory::set_prefault_target(0);
   DiscardableMemory::set_reuse_limit(0);
@@ -60,7 +63,7 @@ TEST(DiscardableMemoryTest, PrefaultStopsAtTheTargetAndAtTheLimit) {
 
 TEST(DiscardableMemoryTest, PrefaultedMemoryIsResidentAndServesABusyBlockCache) {
   constexpr size_t kSize = DiscardableMemory::kReusedSize;
-  DiscardableMemory::set_reuse_limit(kSize);
+  DiscardableMemory::set_reuse_limit(2 * kSize);
   DiscardableMemory::set_prefault_target(kSize);
   DiscardableMemory::prefault_kept_memory();
   BlockCache cache(0);
