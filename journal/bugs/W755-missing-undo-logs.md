@@ -12,7 +12,9 @@ that proof no file is changed and the job pauses. It resumes by itself once the 
 be written continues in the working directory, or else the index marks its version as inexact. A job that a release without logs has run past its cut pauses
 once.
 
+A process whose open log is deleted copies it back before its next change, which costs one `statx` for each change. No other lost log can be recovered, and nothing records what a release without logs has changed, so those pauses remain.
+
 **Limit.** If the job had changed no file before the cut, and the log directory and the index are both lost, nothing shows that there were logs.
 
 **Test.** `test_job_that_a_release_without_undo_logs_has_run_past_its_cut_is_paused` in tests/test_stored_formats.py.
-The first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.
+`test_task_recreates_its_deleted_log_at_its_next_change`, the first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.

@@ -82,6 +82,24 @@ def test_job_whose_logs_are_lost_is_paused_until_the_user_accepts_its_files(mach
     assert machine.read_files() == {"log": "1\n2\n"}
 
 
+@pytest.mark.parametrize("loss", ["log_directory", "one_log"])
+def test_task_recreates_its_deleted_log_at_its_next_change(machine, loss):
+    append_across_checkpoint(machine)
+    LOG_LOSSES[loss](machine)
+    machine.run_commands("echo 3 >> log")
+    assert_exact(machine, machine.restore_checkpoint(), {"log": "1\n"})
+
+
+def test_job_is_paused_if_a_file_that_its_recreated_log_refers_to_is_lost(machine):
+    subprocess.run(["truncate", "--size=300M", machine.server_directory / "large"], check=True)
+    append_across_checkpoint(machine)
+    machine.run_commands("rm large")
+    LOG_LOSSES["log_directory"](machine)
+    machine.run_commands("echo 3 >> log")
+    job = machine.restore_checkpoint()
+    assert job["state"] == "paused" and f"{machine.working_directory}/large" in job["reason"]
+
+
 def test_job_waits_for_an_undo_directory_that_is_mounted_late(machine):
     undo_directory = machine.directory / "undo"
     machine.mount_disk(undo_directory)

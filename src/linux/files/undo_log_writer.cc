@@ -1,6 +1,7 @@
 #include "linux/files/undo_log_writer.h"
 
 #include <fcntl.h>
+#include <sys/sendfile.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -177,12 +178,12 @@ void UndoLogWriter::start_writeback() {
 }
 
 Result<> UndoLogWriter::create_log() {
-  const std::string name = make_undo_file_name(version_);
+  const std::string name = log_name_ = make_undo_file_name(version_);
   // An expiry may remove the empty directory between the two calls.
   for (int attempt = 0;; ++attempt) {
     const Result<PinnedDirectory> directory = PinnedDirectory::open_owned(directory_, CreationMode::kCreateMissing);
     if (directory) {
-      log_.reset(::openat(directory->get_descriptor(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+      log_.reset(::openat(directory->get_descriptor(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     }
     if (!log_ && attempt == 0) {
       continue;
@@ -202,6 +203,27 @@ Result<> UndoLogWriter::create_log() {
       ::unlinkat(directory->get_descriptor(), name.c_str(), 0);
     }
     return result;
+  }
+}
+
+void UndoLogWriter::recreate_deleted_log() {
+  struct statx status {};
+  if (!log_ || ::statx(log_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK | STATX_SIZE, &status) != 0 ||
+      status.stx_nlink > 0 || !fence_()) {
+    return;
+  }
+  const Result<PinnedDirectory> directory = PinnedDirectory::open_owned(directory_, CreationMode::kCreateMissing);
+  FileDescriptor copy(
+      directory ? ::openat(directory->get_descriptor(), log_name_.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600)
+                : -1);
+  off_t offset = 0;
+  while (copy && ::sendfile(copy.get(), log_.get(), &offset, status.stx_size) > 0) {
+  }
+  if (copy && std::cmp_equal(offset, status.stx_size) && ::fdatasync(copy.get()) == 0 &&
+      sync_directory(directory->get_entry_path())) {
+    log_ = std::move(copy);
+  } else if (copy) {
+    ::unlinkat(directory->get_descriptor(), log_name_.c_str(), 0);
   }
 }
 
@@ -455,6 +477,7 @@ Result<bool> UndoLogWriter::record_changes(std::span<const FileChange> changes) 
   if (changes.empty()) {
     return true;
   }
+  recreate_deleted_log();
   whole_file_digests_.clear();
   std::string unfinished_records;
   for (const FileChange& change : changes) {

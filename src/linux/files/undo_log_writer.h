@@ -91,6 +91,8 @@ class UndoLogWriter {
   };
 
   Result<> create_log();
+  /// Copies the log back to its path if another program has deleted it. After a failure the index shows the loss.
+  void recreate_deleted_log();
   Result<FileState> record_origin(const FileChange& change);
   Result<> record_destroyed_bytes(FileState& file, const FileChange& change);
   /// Saves the blocks from `offset` to `end_offset` that the log lacks.
@@ -126,6 +128,7 @@ class UndoLogWriter {
   const Limits limits_;
   const FileFence fence_;
   FileDescriptor log_;
+  std::string log_name_;
   uint64_t log_size_ = 0;
   uint64_t log_device_ = 0;
   /// The device and the directory of the last path that was looked up in the mount table, and the result.
