@@ -29,6 +29,9 @@ struct Scenario {
   bool is_zipf = false;
   Duration sync_latency = 8ms;
   uint64_t buffer_limit = 64 << 20;
+  /// So many of the first nodes have a quarter of the link's rate for both directions together, as if their processors
+  /// were starved.
+  size_t starved_count = 0;
 };
 
 /// The writers of a real cut start within about this time of each other.
@@ -61,6 +64,11 @@ void run_scenario(const Scenario& scenario) {
   options.network.bytes_per_second = scenario.link_megabytes_per_second * kMegabyte;
   options.disk.sync_latency = scenario.sync_latency;
   SimulatedCluster cluster(scenario.node_count, options);
+  for (size_t index = 0; index < scenario.starved_count; ++index) {
+    sim::SimulatedNetwork& network = cluster.world.get_machine(index).network;
+    network.set_half_duplex();
+    network.set_rate(options.network.bytes_per_second / 4);
+  }
   FLOE_CHECK(cluster.probe_drain_rates());
   cluster.world.scheduler.run_for(10s);
   if (scenario.has_slow_disk) {
@@ -134,6 +142,8 @@ int main(int argc, char** argv) {
       {"10gbe-hot1", 64, 150, 1250, 3000, 1},
       {"10gbe-even", 16, 150, 1250, 3750, 16},
       {"3gbe-even", 16, 150, 340, 12500, 16, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
+      {"3gbe-starved1", 16, 116, 440, 6000, 16, 1, false, false, std::chrono::milliseconds(4), 256 << 20, 1},
+      {"3gbe-starved3", 16, 116, 440, 6000, 16, 1, false, false, std::chrono::milliseconds(4), 256 << 20, 3},
       {"3gbe-4-even", 4, 150, 340, 3000, 4, 1, false, false, std::chrono::milliseconds(8), 256 << 20},
       {"10gbe-ssd-hot1", 64, 150, 1250, 3000, 1, 1, false, false, std::chrono::microseconds(300), 256 << 20},
       {"10gbe-ssd-zipf", 16, 150, 1250, 4000, 16, 1, false, true, std::chrono::microseconds(300), 256 << 20},

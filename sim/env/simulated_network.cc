@@ -290,7 +290,7 @@ void NetworkFabric::transmit_segment(Link& link) {
     transmit(link);
   };
   const auto leave_egress = [this, &link, size, leave_ingress] {
-    TimePoint end = nodes_.at(link.receiver).ingress_.reserve(scheduler_.now(), link.lane, size);
+    TimePoint end = nodes_.at(link.receiver).get_ingress().reserve(scheduler_.now(), link.lane, size);
     if (options_.uplink_nodes.contains(link.sender) && !options_.uplink_nodes.contains(link.receiver)) {
       end = std::max(end, uplink_.reserve(scheduler_.now(), link.lane, size));
     }

@@ -66,6 +66,8 @@ class SimulatedNetwork : public Network {
 
   /// Sets the rate of both directions. 0: unlimited.
   void set_rate(uint64_t bytes_per_second);
+  /// Makes both directions share the rate, as they do if the processor limits the link.
+  void set_half_duplex() { is_half_duplex_ = true; }
   const TrafficCounters& get_sent() const { return sent_; }
   const TrafficCounters& get_received() const { return received_; }
   /// The number of peers to which the current process has sent or connected, or that have done so to it.
@@ -85,12 +87,14 @@ class SimulatedNetwork : public Network {
   };
 
   void learn_address(NodeId peer);
+  Port& get_ingress() { return is_half_duplex_ ? egress_ : ingress_; }
 
   NetworkFabric& fabric_;
   NodeId self_;
   Clock& clock_;
   Receiver receiver_;
   bool is_running_ = true;
+  bool is_half_duplex_ = false;
   absl::btree_set<NodeId> known_peers_;
   absl::btree_set<NodeId> linked_peers_;
   RelayHints relay_hints_;

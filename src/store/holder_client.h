@@ -9,6 +9,7 @@
 #include <set>
 
 #include "store/congestion_window.h"
+#include "store/decaying_sum.h"
 #include "wire/router.h"
 #include "wire/store.fbs.h"
 
@@ -41,6 +42,8 @@ class HolderClient : public AsyncScope {
   /// Their callers pass the transfers of whole fragments and stripes through these.
   CongestionWindow& get_upload_window() { return upload_window_; }
   CongestionWindow& get_download_window() { return download_window_; }
+  /// The pages, after compression, of the stripes that this node has recently begun. Its holder status reports them.
+  DecayingSum& get_submitted_pages() { return submitted_pages_; }
   /// See CongestionWindow::get_round_trip.
   Duration get_round_trip() const {
     return std::max(upload_window_.get_round_trip(), download_window_.get_round_trip());
@@ -134,6 +137,7 @@ class HolderClient : public AsyncScope {
   Clock& clock_;
   CongestionWindow upload_window_;
   CongestionWindow download_window_;
+  DecayingSum submitted_pages_{1s};
   /// Entries are never erased, so references to them stay valid.
   std::map<NodeId, Peer> peers_;
   std::vector<NodeId> departed_nodes_;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <compare>
 #include <numeric>
 #include <ranges>
+#include <span>
 
 #include "base/hash.h"
 #include "base/probe.h"
@@ -65,10 +67,25 @@ constexpr double kMaxRelayPendingFraction = 0.25;
 constexpr Duration kMinSlowRelayLatency = 1s;
 constexpr int kSlowRelayFactor = 3;
 constexpr Duration kSlowRelayExclusionDuration = 1min;
+/// A holder whose own flush has a higher WriterLag factor gets fewer fragments. Each unit above it costs as much as a
+/// backlog of kLagPenaltySeconds, up to one unit, so its disk is idle only once the lag is well above the noise.
+constexpr double kToleratedLagFactor = 1.2;
+constexpr double kLagPenaltySeconds = 1;
+/// The noise of a writer's submitted pages is about two stripes, which is this much time of one disk.
+constexpr double kLagNoiseSeconds = 0.3;
 
 StripeShape get_full_shape(size_t holder_count) {
   return StripeShape::fit(kMaxStripePageCount, static_cast<uint32_t>(holder_count));
 }
+
+struct Candidate {
+  /// With the penalty for a lag, which ranks the holders of a set but is no reason to leave it.
+  double rank_seconds = 0;
+  uint32_t slot = 0;
+  double cost_seconds = 0;
+
+  auto operator<=>(const Candidate&) const = default;
+};
 
 double get_used_fraction(const wire::HolderStatus& status) {
   return 1 - static_cast<double>(status.free_bytes()) / std::max(1.0, static_cast<double>(status.capacity_bytes()));
@@ -170,10 +187,14 @@ std::optional<uint32_t> HolderSelector::choose_group(uint32_t page_count, double
       best = choice;
     }
   }
-  if (best && best->width < full_width) {
+  if (!best) {
+    return std::nullopt;
+  }
+  if (best->width < full_width) {
     count_probe<"store.narrowed_stripe">();
   }
-  return best ? std::optional(best->group) : std::nullopt;
+  client_.get_submitted_pages().add_term(client_.get_clock().now(), page_count);
+  return best->group;
 }
 
 std::optional<wire::HolderStatus> HolderSelector::find_recent_status(NodeId holder) const {
@@ -182,6 +203,28 @@ std::optional<wire::HolderStatus> HolderSelector::find_recent_status(NodeId hold
     return std::nullopt;
   }
   return report->status;
+}
+
+WriterLag HolderSelector::compare_writers(const std::vector<NodeId>& holders, double disk_rate) const {
+  std::vector<wire::HolderStatus> statuses;
+  for (const NodeId holder : holders) {
+    if (const auto status = find_recent_status(holder)) {
+      statuses.push_back(*status);
+    }
+  }
+  return {statuses, kLagNoiseSeconds * disk_rate / kPageSize};
+}
+
+// This node has no recent status, and so no penalty: a fragment for its own disk does not cross its link.
+double HolderSelector::get_lag_penalty_seconds(NodeId holder, const WriterLag& lag) {
+  const std::optional<wire::HolderStatus> status = find_recent_status(holder);
+  const double excess = status ? lag.get_factor(*status) - kToleratedLagFactor : 0;
+  if (excess <= 0) {
+    return 0;
+  }
+  count_probe<"store.lagging_holder">();
+  client_.ping_holder(holder).detach();  // It sends no replies while it gets no fragments.
+  return kLagPenaltySeconds * std::min(1.0, excess);
 }
 
 WriteWindow::Competitors HolderSelector::sum_writers(const std::vector<NodeId>& holders) const {
@@ -313,10 +356,11 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
   const Layout& layout = get_layout(set_index);
   const uint32_t min_width = std::min(kMaxParityCount + 1, layout.get_node_count());
   const double highest_used_fraction = get_highest_used_fraction(layout.get_writable_nodes());
+  const WriterLag lag = compare_writers(layout.get_writable_nodes(), default_rate);
   // A narrower stripe has larger fragments, for which fewer holders may have space.
   for (uint32_t width = std::popcount(layout.writable_slots); width >= min_width;) {
     const StripeShape shape = StripeShape::fit(page_count, width);
-    std::vector<std::pair<double, uint32_t>> candidates;
+    std::vector<Candidate> candidates;
     const uint64_t size = shape.get_full_block_count() * kPageSize;
     uint32_t usable_count = 0;
     for (SlotMask slots = layout.writable_slots; slots != 0; slots &= slots - 1) {
@@ -325,20 +369,24 @@ std::optional<HolderSelector::Choice> HolderSelector::choose_in_set(uint32_t set
         const auto report = client_.find_report(layout.members[slot]);
         const bool is_slow = report && (report->status.write_rate() < kSlowDiskFraction * default_rate ||
                                         is_straggling(layout.members[slot]));
-        candidates.emplace_back(*cost + (is_slow ? kSlowDiskPenaltySeconds : 0), slot);
-        const bool is_avoidable = is_slow && highest_used_fraction < kNearlyFullFraction &&
+        const bool is_avoidable = report && highest_used_fraction < kNearlyFullFraction &&
                                   get_used_fraction(report->status) > highest_used_fraction - kMaxAvoidedFraction;
-        usable_count += is_avoidable ? 0 : 1;
+        const double cost_seconds = *cost + (is_slow ? kSlowDiskPenaltySeconds : 0);
+        candidates.push_back({cost_seconds + (is_avoidable ? get_lag_penalty_seconds(layout.members[slot], lag) : 0),
+                              slot, cost_seconds});
+        usable_count += is_slow && is_avoidable ? 0 : 1;
       }
     }
     width = std::max(usable_count, std::min(min_width, static_cast<uint32_t>(candidates.size())));
     if (width >= shape.get_width()) {
       std::ranges::sort(candidates);
       SlotMask chosen_slots = 0;
-      for (uint32_t index = 0; index < shape.get_width(); ++index) {
-        chosen_slots |= to_mask(candidates[index].second);
+      double cost_seconds = 0;
+      for (const Candidate& candidate : std::span(candidates).first(shape.get_width())) {
+        chosen_slots |= to_mask(candidate.slot);
+        cost_seconds = std::max(cost_seconds, candidate.cost_seconds);
       }
-      return Choice{make_group(set_index, chosen_slots), shape.get_width(), candidates[shape.get_width() - 1].first,
+      return Choice{make_group(set_index, chosen_slots), shape.get_width(), cost_seconds,
                     get_total_used_fraction(layout.get_writable_nodes())};
     }
     if (poll_full_holders(layout.get_writable_nodes(), size)) {

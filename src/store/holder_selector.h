@@ -10,6 +10,7 @@
 #include "store/holder_client.h"
 #include "store/layout.h"
 #include "store/write_window.h"
+#include "store/writer_lag.h"
 
 namespace floe::store {
 
@@ -18,6 +19,7 @@ namespace floe::store {
 double compute_set_rate(std::vector<double> rates);
 
 /// Chooses the placement group of each stripe that this node writes: the holders that are expected to sync it first.
+/// It spares a holder whose own flush lags, since receiving takes that node's processor from its flush.
 /// It stays in the node's own set until that is saturated and another is not, and narrows a stripe only if no set can
 /// take it whole. A narrow stripe takes up to 2.4 times the space, so it waits for a holder that may regain space.
 class HolderSelector {
@@ -107,6 +109,10 @@ class HolderSelector {
   bool is_excluded(NodeId holder);
   void record_straggler(NodeId holder);
   bool is_straggling(NodeId holder);
+  WriterLag compare_writers(const std::vector<NodeId>& holders, double disk_rate) const;
+  /// How much longer a fragment may wait for another holder, to leave the processor and the link of `holder` to its own
+  /// flush.
+  double get_lag_penalty_seconds(NodeId holder, const WriterLag& lag);
   /// Asks those of `holders` whose space is kUncertain for their status, and returns whether there are any.
   bool poll_full_holders(std::vector<NodeId> holders, uint64_t size);
   std::optional<Choice> choose_in_set(uint32_t set_index, uint32_t page_count, double default_rate);

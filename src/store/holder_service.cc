@@ -1,7 +1,5 @@
 #include "store/holder_service.h"
 
-#include <cmath>
-
 #include "base/probe.h"
 
 namespace floe::store {
@@ -9,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxRelayedBytes = uint64_t{64} << 20;
 /// The time constant of the mean arrival rate.
-constexpr double kLoadSeconds = 0.25;
+constexpr Duration kLoadPeriod = 250ms;
 /// The fragments of a flush that progresses arrive within this time of each other.
 constexpr Duration kMaxFragmentGap = 1s;
 /// A read is answered within this time, which is well below the reader's timeout.
@@ -28,7 +26,8 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, C
       storage_(storage),
       window_(window),
       generation_(messenger.get_generation()),
-      reads_(client.get_clock(), [&storage] { return storage.get_write_rate(); }) {
+      reads_(client.get_clock(), [&storage] { return storage.get_write_rate(); }),
+      received_bytes_(kLoadPeriod) {
   messenger.serve<wire::PingHolderRequestT>(
       [this](NodeId sender, auto /*request*/) { return Future<wire::HolderReplyT>(make_reply(sender, 0s)); });
   messenger.serve<wire::WithPayload<wire::WriteFragmentRequestT>>(
@@ -40,20 +39,19 @@ HolderService::HolderService(wire::Messenger& messenger, HolderClient& client, C
       [this](NodeId sender, const wire::ExpediteReadsT& message) { reads_.expedite_reads(sender, message.stripe_id); });
 }
 
-double HolderService::get_recent_bytes() const {
-  return recent_bytes_ * std::exp(-to_seconds(client_.get_clock().now() - last_write_time_) / kLoadSeconds);
-}
-
 wire::HolderReplyT HolderService::make_reply(NodeId writer, Duration disk_latency) const {
   const auto own = backlog_by_writer_.find(writer);
   const uint64_t backlog_bytes = storage_.get_backlog_bytes();
   const uint64_t own_bytes = own == backlog_by_writer_.end() ? 0 : std::min(own->second, backlog_bytes);
-  const double load = get_recent_bytes() / kLoadSeconds / storage_.get_write_rate();
+  const TimePoint now = client_.get_clock().now();
+  const double submitted_count = client_.get_submitted_pages().get_value(now);
+  const double load = received_bytes_.get_value(now) / to_seconds(kLoadPeriod) / storage_.get_write_rate();
   return {.status = {storage_.get_write_rate(), backlog_bytes - own_bytes, storage_.get_free_bytes(),
                      storage_.get_capacity_bytes(), window_.get_in_flight_bytes() != 0,
                      static_cast<uint16_t>(std::min<double>(100 * load, UINT16_MAX)),
                      static_cast<uint32_t>(std::min<uint64_t>(window_.get_pending_bytes() / kPageSize, UINT32_MAX)),
-                     static_cast<uint16_t>(storage_.get_batch_duration() / 1ms), storage_.is_reclaiming()},
+                     static_cast<uint16_t>(storage_.get_batch_duration() / 1ms), storage_.is_reclaiming(),
+                     static_cast<uint32_t>(std::min<double>(submitted_count, UINT32_MAX))},
           .disk_seconds = to_seconds(disk_latency)};
 }
 
@@ -85,7 +83,7 @@ Future<wire::HolderReplyT> HolderService::write_fragment(wire::WithPayload<wire:
   const NodeId writer = get_writer(id.stripe().stripe());
   const uint64_t size = blocks.bytes.size();
   const TimePoint start = client_.get_clock().now();
-  recent_bytes_ = get_recent_bytes() + static_cast<double>(size);
+  received_bytes_.add_term(start, static_cast<double>(size));
   last_write_time_ = start;
   backlog_by_writer_[writer] += size;
   const Result<> result = co_await storage_.append_fragment(id, std::move(blocks), layout_version).as_result();

@@ -47,7 +47,6 @@ class HolderService : public AsyncScope {
 
   wire::HolderReplyT make_reply(NodeId writer, Duration disk_latency) const;
   /// The bytes of the fragments that have arrived, each decayed exponentially by its age.
-  double get_recent_bytes() const;
   Result<> check_layout(const wire::Location& stripe, uint64_t layout_version) const;
   Future<wire::HolderReplyT> write_fragment(wire::WithPayload<wire::WriteFragmentRequestT> request);
   Future<wire::ScatterReportT> relay_stripe(ScatterRequest request);
@@ -72,7 +71,7 @@ class HolderService : public AsyncScope {
   uint64_t deferral_count_ = 0;
   absl::btree_map<NodeId, uint64_t> backlog_by_writer_;
   uint64_t relayed_bytes_ = 0;
-  double recent_bytes_ = 0;  ///< As of `last_write_time_`.
+  DecayingSum received_bytes_;
   TimePoint last_write_time_;
   TimePoint last_read_time_;
   bool are_reads_paused_ = false;
