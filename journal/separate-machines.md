@@ -130,6 +130,20 @@ few nanoseconds that failed every compaction in GCC builds (f588f74). It should 
 
 The leader did not change after the power-on of the 256 machines.
 
+## 1,000 nodes on 40 machines
+
+Each machine had 4 cores and ran 25 nodes as one rack, with 3 MB/s disks, 25 MB/s links, default timeouts and a NUT server. The job was floe-ocean with
+32 levels, 17 GB and 975 tasks, or 950 in the last row. The code was 1176fdb4, and each event ran once. Both jobs that met faults printed the digest of an uninterrupted one.
+
+| Event | 3ba315a6 | 1176fdb4 |
+|---|---|---|
+| One machine's link is capped at 5 MB/s, 40 s before an alarm | The job made no step, and the freeze failed at 238 s. | Steps took 6 s. The freeze completed in 74 s, with no election. The status had predicted 19 s. |
+| A rack with tasks is destroyed, and `floe restore --without` follows | 1 and 4 elections; a first step of over 45 s; the next alarm took 31 s | **One needless election,** with up to 338 live nodes `unreachable`; a first step of 17 s; the next alarm took 5.4 s |
+| The leader's rack, with no tasks, is cut off at an alarm | 35 s; the status once advised `floe restore` | **109 s,** of which the drop's stop took 77 s. No sample of the status said `degraded`. |
+
+In the first row the status alternated between `PROTECTED` and `UNPROTECTED`, as up to 14 nodes of the slow machine missed heartbeats. Its prediction followed the link only during the flush.
+Up to 74 nodes were also `unreachable` for 3 s during one job's initialization, with no fault. Each thaw came 24 s or more after the mains returned, against 6 s on 36 machines.
+
 ## Open
 
 - The prediction of a first freeze is 1.4 to 3.4 times the real time. The start-up probes of all links at once are the probable cause.
