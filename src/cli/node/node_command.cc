@@ -21,11 +21,13 @@
 #include "cli/cluster/node_launcher.h"
 #include "cli/node/disk_mount.h"
 #include "cli/node/exit_signals.h"
+#include "cli/node/frame_estimate.h"
 #include "cli/node/json_member_file.h"
 #include "cli/node/metrics_server.h"
 #include "cli/node/node_configuration.h"
 #include "cli/node/node_cores.h"
 #include "cli/node/rate_reloader.h"
+#include "control/cut_format.h"
 #include "linux/disk/creation_token_file.h"
 #include "linux/disk/direct_disk.h"
 #include "linux/disk/posix_shared_files.h"
@@ -141,6 +143,17 @@ void prefault_memory_periodically(Timer& timer, WorkerPool& pool) {
   });
 }
 
+/// The node reports a seal that is missing or damaged.
+Future<> reserve_reloaded_frames(UserfaultMapping& mapping, Disk& disk, const NodeOptions& options) {
+  const Buffer bytes = co_await disk.read_file(kSealFileName);
+  const Result<wire::SealT> seal = decode_seal(bytes);
+  if (const uint64_t size = seal && seal->record ? estimate_reloaded_size(*seal->record, options) : 0; size > 0) {
+    spdlog::info("touching up to {} MiB for a job's frames until the cluster starts", size >> 20);
+    mapping.reserve_frames(size);
+  }
+  co_return Ok{};
+}
+
 /// Ends the process with `exit_code` after kTeardownTimeout. The destructors join threads that may wait for a hung
 /// disk.
 void start_exit_timer(ExitCode exit_code) {
@@ -197,6 +210,7 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   const Environment environment{loop,     random,   compute,     **network, **disk,      *creation_token, **mapping,
                                 metadata, launcher, member_file, &power,    &task_files, &shared_files};
 
+  reserve_reloaded_frames(**mapping, **disk, options).detach();
   Node node(environment, options);
   const auto server = ClientServer::open(
       loop, configuration.socket, **mapping,

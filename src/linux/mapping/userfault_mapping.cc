@@ -55,6 +55,9 @@ void UserfaultMapping::reset(Generation generation) {
   stale_pages_ = {};
   kept_frames_ = {};
   generation_ = generation;
+  if (generation != kAnyGeneration) {
+    reserve_.stop_filling();  // It would lower the rates that the node now measures.
+  }
   lease_->set_expiry({});
   for (const std::shared_ptr<ClientPageTable>& page_table : list_page_tables()) {
     page_table->retire();
@@ -130,6 +133,7 @@ void UserfaultMapping::write_frames(uint64_t offset, const Buffer& source) {
     std::ranges::copy(source.span(), bytes.begin());
     return;
   }
+  reserve_.release_bytes(source.size());
   frames_->write(offset, source);
   if (std::ranges::any_of(page_tables_, [run](const auto& entry) { return entry.second->maps_any_page(run); })) {
     frames_->complete_operations(run, Access::kRead);
@@ -172,6 +176,7 @@ Future<> UserfaultMapping::consume_frames(std::vector<PageRun> runs, ByteConsume
 void UserfaultMapping::allocate_frames(PageRun run) {
   stale_pages_.erase(run);
   free_kept_frames(run);
+  reserve_.release_bytes(run.get_byte_count());
   frames_->allocate(run);
 }
 
@@ -179,6 +184,7 @@ void UserfaultMapping::allocate_frames_in_background(std::vector<PageRun> runs) 
   for (const PageRun run : runs) {
     stale_pages_.clear(run);
     free_kept_frames(run);
+    reserve_.release_bytes(run.get_byte_count());
   }
   frames_->allocate_in_background(std::move(runs));
 }

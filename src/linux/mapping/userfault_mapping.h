@@ -13,6 +13,7 @@
 #include "linux/event_loop.h"
 #include "linux/mapping/client_lock.h"
 #include "linux/mapping/frame_file.h"
+#include "linux/mapping/frame_reserve.h"
 #include "linux/mapping/frame_view.h"
 #include "linux/mapping/kept_frames.h"
 #include "linux/mapping/mapping_lease.h"
@@ -68,6 +69,9 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   /// For about 10 ms, until the client discards the poisoned entry, its other accesses to the page raise SIGBUS too.
   void fail(const PageFault& fault) override;
 
+  /// Fills the FrameReserve with `byte_count` bytes, until the first generation begins.
+  void reserve_frames(uint64_t byte_count) { reserve_.start_filling(byte_count); }
+
   // For ClientServer.
 
   ClientLock& get_client_lock() { return client_lock_; }
@@ -116,6 +120,7 @@ class UserfaultMapping : public PageMapping, public AsyncScope {
   EventLoop& loop_;
   ComputePool& compute_;
   std::unique_ptr<FrameFile> frames_;
+  FrameReserve reserve_{loop_, compute_};
   /// Pages that count as zero, but whose frames, if any, still hold older bytes. No client maps them.
   PageSet stale_pages_;
   KeptFrames kept_frames_;
