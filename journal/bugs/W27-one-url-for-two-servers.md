@@ -12,8 +12,11 @@ another node has seen the mains return at that URL since it began. A node that s
 
 **What failed**, as a second tester (a model) showed. At first a self-test of another UPS at the same URL ended the silent outage. Another server counts only if its outage began within 2 s of that one.
 
-**Cost.** If one URL means UPSes on different circuits, the cluster can thaw, as `UNPROTECTED`, while the silent one is still on
-battery.
+If one URL meant UPSes on different circuits, the cluster still thawed while the silent one was on battery, with no alarm to follow. So another
+server now counts only once the silent one's deadline has passed, and its node still runs.
+
+**Cost.** Such a thaw comes up to one deadline later. A battery that outlasts the deadline can still end after it, while the status says `UNPROTECTED`.
 
 **Test.** `PowerSummaryTest.OneUrlDoesNotHideASecondServer`,
-`PowerSummaryTest.ASilentOutageEndsOnceAnotherNodeSeesTheMainsReturn`.
+`PowerSummaryTest.ASilentOutageEndsOnceAnotherNodeSeesTheMainsReturn`,
+`PowerSummaryTest.AnotherServerEndsNoSilentOutageWhileItsBatteryMayLast`.

@@ -22,11 +22,12 @@ bool has_seen_mains_return(const wire::UpsReportT& ups) {
 
 /// Ends the outage of `ups` if its node has lost the server, and `witness` has since seen the mains return.
 void end_superseded_outage(wire::UpsReportT& ups, const wire::UpsReportT& witness) {
-  // Another server speaks for the same mains only if its outage began at the same time.
+  // Another server speaks for the same mains only if its outage began at the same time. Its circuit may still differ,
+  // so the node of `ups` must also have outlived its battery.
   constexpr double kMaxStartSkewSeconds = 2;
-  const bool is_same_outage =
-      is_same_server(ups, witness) ||
-      (ups.url == witness.url && std::abs(ups.outage_age_seconds - witness.outage_age_seconds) < kMaxStartSkewSeconds);
+  const bool is_same_outage = is_same_server(ups, witness) ||
+                              (ups.url == witness.url && ups.remaining_seconds <= 0 &&
+                               std::abs(ups.outage_age_seconds - witness.outage_age_seconds) < kMaxStartSkewSeconds);
   if (ups.is_silent && ups.is_on_battery && is_same_outage && has_seen_mains_return(witness) &&
       witness.source_age_seconds < ups.source_age_seconds) {
     ups.is_on_battery = false;

@@ -264,6 +264,21 @@ TEST(PowerSummaryTest, ASelfTestOfAnotherUpsEndsNoSilentOutage) {
   EXPECT_EQ(describe_thaw_obstacle(summarize({silent, other})), "");
 }
 
+TEST(PowerSummaryTest, AnotherServerEndsNoSilentOutageWhileItsBatteryMayLast) {
+  wire::UpsReportT silent{.url = "a",
+                          .is_silent = true,
+                          .is_on_battery = true,
+                          .remaining_seconds = 30,
+                          .server = "x",
+                          .source_age_seconds = 60,
+                          .outage_age_seconds = 60};
+  const wire::UpsReportT other{
+      .url = "a", .is_recovered = true, .server = "y", .source_age_seconds = 10, .outage_age_seconds = 60};
+  EXPECT_THAT(describe_thaw_obstacle(summarize({silent, other})), HasSubstr("fell silent"));
+  silent.remaining_seconds = 0;
+  EXPECT_EQ(describe_thaw_obstacle(summarize({silent, other})), "");
+}
+
 TEST(BatteryPolicyTest, ANodeThatHoldsMoreLeavesEarlier) {
   const BatteryReading battery{.is_discharging = true, .charge = 0.3, .runtime = 5min};
   EXPECT_FALSE(must_leave(battery, 10s));
