@@ -96,6 +96,18 @@ TEST_P(StandbyTest, JobRunsOnWithoutARollback) {
   EXPECT_EQ(cluster->get_record().generation, generation);
 }
 
+TEST_F(StandbyTest, EndOfTheJobIsSavedEarly) {
+  options.node.checkpoint_interval = 1h;
+  const NodeId home = start_job_on_laptops(2, false);
+  finish_job();
+  run_for(3s);
+  start_fault(home, HomeFault::kDeath);
+  expect_frozen(raise_alarm());
+  ASSERT_FALSE(HasFailure());
+  cycle_power();
+  EXPECT_EQ(wait_for_job(), wire::JobState::kDone);
+}
+
 TEST_F(StandbyTest, HomeIsNeededWhileItsStandbyIsSilent) {
   const NodeId home = start_job_on_laptops(2, false);
   EXPECT_FALSE(holds_job_progress(cluster->get_record(), home));

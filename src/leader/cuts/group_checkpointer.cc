@@ -26,6 +26,23 @@ bool has_abandoned_cut(const ClusterRecord& record, const std::string& group) {
   });
 }
 
+/// Whether no job of `group` runs, and one that may have run on battery nodes has ended since the base cut. Its standby
+/// ends with it, so until the next cut its home cannot be dropped, although that ran no task.
+bool has_unsaved_job_end(const ClusterRecord& record, const std::string& group) {
+  bool has_ended_job = false;
+  for (const auto& location : record.job_locations) {
+    if (location->group != group) {
+      continue;
+    }
+    if (!location->hosts.empty()) {
+      return false;
+    }
+    has_ended_job |=
+        is_after_base_cut(record, group, location->change_epoch) && !is_job_unfinished(record, group, location->job_id);
+  }
+  return has_ended_job && std::ranges::any_of(record.members, &wire::MemberT::is_battery);
+}
+
 }  // namespace
 
 Future<> GroupCheckpointer::run() {
@@ -95,6 +112,7 @@ bool GroupCheckpointer::needs_early_checkpoint() const {
   const bool is_write_due = has_plain_write() && context_.clock.now() >= plain_write_due_time_ && has_tasks(context_);
   return !due_checkpoint_ && !cuts_.is_saving_group(group_) && !stops_.is_frozen() &&
          (is_write_due || needs_cut_for_rollback(context_.get_record(), group_) ||
+          has_unsaved_job_end(context_.get_record(), group_) ||
           retains_many_published_roots(context_.get_record(), group_));
 }
 
