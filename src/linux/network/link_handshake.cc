@@ -124,7 +124,9 @@ void LinkHandshake::wait_for_slot() {
   slot_ = limiter.request_slot(lane_ == Lane::kControl, [&loop = context_.loop, resume] { loop.post(resume); });
 }
 
+// The next node of the route may be dead, so it takes a slot only once it has spoken too.
 void LinkHandshake::start_relayed_handshake() {
+  needs_slot_ = std::exchange(slot_, nullptr) != nullptr;
   dialed_host_.clear();
   dialed_peer_ = std::exchange(relay_target_, is_relayed_identification_ ? relay_target_ : NodeId::kNone);
   if (!later_targets_.empty()) {

@@ -348,6 +348,33 @@ TEST_F(TlsNetworkTest, ClosesOnlyTheConnectionThatViolatesTheProtocol) {
   check_exchange([] {});
 }
 
+// H1045. Node 0 is refused by each dead peer, and so dials it through node 1, which gets no answer from it.
+TEST_F(TlsNetworkTest, RelayedDialsToDeadPeersDelayNoOtherLink) {
+  constexpr size_t kDeadPeerCount = 64;
+  start_node(0);
+  start_node(1);
+  introduce(0, 1);
+  send(0, 1, Lane::kControl, 1);
+  ASSERT_TRUE(wait_until([&] { return !nodes[1].received[Lane::kControl].empty(); }));
+  for (size_t index = 2; index < 2 + kDeadPeerCount; ++index) {
+    nodes[0].network->set_address(to_node_id(index), host + ":1");
+    nodes[1].network->set_address(to_node_id(index), silent_address);
+    send(0, index, Lane::kControl, 1);
+  }
+  std::vector<TcpSocket> relayed_sockets;
+  ASSERT_TRUE(wait_until([&] {
+    if (auto accepted = accept_connection(silent_listener); *accepted) {
+      relayed_sockets.push_back(std::move((*accepted)->socket));
+    }
+    return relayed_sockets.size() >= 8;  // The initial limit of HandshakeLimiter.
+  }));
+
+  send(0, 1, Lane::kBulk, 2);
+  const auto get_error = [&] { return nodes[0].network->get_last_error(to_node_id(1)); };
+  ASSERT_TRUE(wait_until([&] { return !nodes[1].received[Lane::kBulk].empty() || !get_error().empty(); }));
+  EXPECT_EQ(get_error(), "");
+}
+
 TEST_F(TlsNetworkTest, AbandonsASilentConnection) {
   start_node(0);
   Hello hello{.incarnation = 1, .destination = to_node_id(0)};
