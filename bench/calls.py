@@ -15,6 +15,7 @@ from harness.cluster import LocalCluster
 from harness.processes import Argument, get_build_directory, make_environment, run_floe
 
 CHECKOUT = Path(__file__).resolve().parents[1]
+CORE_COUNT = 4
 # The nodes, the tasks, and the arguments of call_task.py.
 CASES = [
     (1, 4, "step 0 5000"),
@@ -62,7 +63,7 @@ def main() -> None:
         command = [sys.executable, str(CHECKOUT / "bench" / "speed" / "call_task.py"), *arguments.split()]
         task_times, rank_times = [], []
         with LocalCluster(options.directory) as cluster:
-            cluster.create(node_count, checkpoint_interval="off", cores_per_node=task_count // node_count)
+            cluster.create(node_count, checkpoint_interval="off", cores_per_node=CORE_COUNT // node_count)
             for _ in range(options.runs):
                 with tempfile.TemporaryDirectory(dir=options.directory) as directory:
                     task_times.append(time_task(cluster, task_count, command, Path(directory)))
