@@ -561,14 +561,22 @@ contains
     integer, intent(in) :: reduction
     integer, intent(out), optional :: status
     real(real64), allocatable, target :: elements(:)
+    type(floe_transfer), allocatable :: transfers(:)
     if (any(shape(values, kind=c_size_t) < 0)) then
       call report_status(c_report_invalid_argument('floe_allreduce: values is an assumed-size array; pass a section &
         &with its last upper bound' // c_null_char), status)
       return
     end if
+    call flush_units()
+    ! The addresses of the elements show whether they are adjacent, whatever the compiler says of the array.
+    allocate (transfers, source=list_real64_transfers(0, values))
+    if (size(transfers) == 1 .and. all(transfers%count == 1 .and. transfers%size > 0)) then
+      call report_status(c_allreduce(task, transfers(1)%address, size(values, kind=c_size_t), int(reduction, c_int)), &
+                         status)
+      return
+    end if
     allocate (elements(max(size(values, kind=c_size_t), 1_c_size_t)))
     call copy_elements(values, elements, is_packing=.true.)
-    call flush_units()
     call report_status(c_allreduce(task, c_loc(elements), size(values, kind=c_size_t), int(reduction, c_int)), status)
     call copy_elements(values, elements, is_packing=.false.)
   end subroutine
