@@ -1,14 +1,20 @@
 #include "sync/direct_collective.h"
 
 #include <bit>
+#include <cstring>
 
 namespace floe {
 namespace {
 
-/// The cursor of an outgoing message only reads `elements`.
-template <typename Element>
-void add_elements(TransferCursor& cursor, const Element* elements, size_t count = 1) {
-  cursor.add_transfer({0, const_cast<Element*>(elements), count * sizeof(Element), 1, 0});
+/// Precedes the values of each block in a message.
+struct BlockHeader {
+  uint32_t level = 0;
+  uint32_t first_task = 0;
+};
+
+void append_bytes(std::vector<std::byte>& bytes, const auto& elements) {
+  const std::span<const std::byte> source = std::as_bytes(std::span(elements));
+  bytes.insert(bytes.end(), source.begin(), source.end());
 }
 
 }  // namespace
@@ -104,25 +110,21 @@ void DirectCollective::compute_result() {
 }
 
 void DirectCollective::begin_stage(const Stage& stage) {
-  input_.clear();
+  input_.resize(stage.receives ? sizeof(MessageHeader) : 0);
   output_.clear();
-  awaits_input_header_ = stage.receives;
-  if (stage.receives) {
-    add_elements(input_, &input_header_);
-  }
+  written_size_ = read_size_ = 0;
   if (!stage.sends) {
     return;
   }
-  output_header_ = {signature_.step_index(), signature_.count(), static_cast<uint32_t>(signature_.kind()), fallback_};
-  add_elements(output_, &output_header_);
-  output_block_headers_.resize(tree_.get_blocks().size() + 1);
+  MessageHeader header{signature_.step_index(), signature_.count(), static_cast<uint32_t>(signature_.kind()),
+                       fallback_};
+  output_.resize(sizeof(header));
   const auto append_block = [&](ReductionTree::Block block, const std::vector<double>& values) {
     if (fallback_ == Fallback::kNone && !values.empty()) {
-      BlockHeader& block_header = output_block_headers_[output_header_.block_count++];
-      block_header = {block.first, block.second};
-      add_elements(output_, &block_header);
-      add_elements(output_, values.data(), values.size());
-      output_header_.value_count = static_cast<uint32_t>(values.size());
+      append_bytes(output_, std::array{BlockHeader{block.first, block.second}});
+      append_bytes(output_, values);
+      ++header.block_count;
+      header.value_count = static_cast<uint32_t>(values.size());
     }
   };
   if (stage.is_result) {
@@ -132,19 +134,27 @@ void DirectCollective::begin_stage(const Stage& stage) {
   for (const auto& [block, values] : tree_.get_blocks()) {
     append_block(block, values);
   }
+  std::memcpy(output_.data(), &header, sizeof(header));
 }
 
 bool DirectCollective::poll_stage(const Stage& stage) {
   TaskChannel& channel = *stage.channel;
   const bool has_peer_left =
       channels_.has_stalled() && channel.load_peer_progress().step_index > signature_.step_index();
-  for (size_t size = 1; size > 0 && output_.get_remaining_size() > 0;) {
-    size = output_.pack(channel.get_write_span());
-    channel.commit_write(size);
+  written_size_ += channel.write(std::span(output_).subspan(written_size_));
+  const bool is_sent = !stage.sends || (channel.flush() && written_size_ == output_.size());
+  if (read_size_ < input_.size()) {
+    read_size_ += channel.read(std::span(input_).subspan(read_size_));
+    if (read_size_ == sizeof(MessageHeader)) {
+      MessageHeader header;
+      std::memcpy(&header, input_.data(), sizeof(header));
+      input_.resize(sizeof(header) + header.block_count * (sizeof(BlockHeader) + header.value_count * sizeof(double)));
+      read_size_ += channel.read(std::span(input_).subspan(read_size_));
+    }
+    channel.acknowledge();
   }
-  const bool is_sent = !stage.sends || (channel.flush() && output_.get_remaining_size() == 0);
-  const bool is_received = input_.get_remaining_size() == 0 || read_message(channel);
-  if (has_peer_left && (!is_received || output_.get_remaining_size() > 0)) {
+  const bool is_received = read_size_ == input_.size();
+  if (has_peer_left && (!is_received || written_size_ < output_.size())) {
     fallback_ = Fallback::kPermanent;
     return true;
   }
@@ -154,25 +164,9 @@ bool DirectCollective::poll_stage(const Stage& stage) {
   return is_sent && is_received;
 }
 
-bool DirectCollective::read_message(TaskChannel& channel) {
-  for (size_t size = 1; size > 0 && input_.get_remaining_size() > 0;) {
-    size = input_.unpack(channel.get_read_span());
-    channel.commit_read(size);
-    if (input_.get_remaining_size() == 0 && std::exchange(awaits_input_header_, false)) {
-      input_blocks_.resize(input_header_.block_count);
-      for (auto& [block_header, values] : input_blocks_) {
-        values.resize(input_header_.value_count);
-        add_elements(input_, &block_header);
-        add_elements(input_, values.data(), values.size());
-      }
-    }
-  }
-  channel.acknowledge();
-  return input_.get_remaining_size() == 0;
-}
-
 void DirectCollective::merge_message(const Stage& stage) {
-  const MessageHeader& header = input_header_;
+  MessageHeader header;
+  std::memcpy(&header, input_.data(), sizeof(header));
   const bool does_match = header.step_index == signature_.step_index() && header.count == signature_.count() &&
                           header.kind == static_cast<uint32_t>(signature_.kind()) &&
                           (header.block_count == 0 || header.value_count == value_count_);
@@ -180,13 +174,15 @@ void DirectCollective::merge_message(const Stage& stage) {
   if (stage.is_result) {
     tree_ = {};
   }
-  if (fallback_ != Fallback::kNone) {
-    return;
-  }
   const DefaultFloatingPointScope floating_point_scope;
-  for (auto& [block, values] : input_blocks_) {
-    tree_.add_block(signature_.kind(), {static_cast<uint8_t>(block.level), block.first_task},
-                    std::exchange(values, {}));
+  const std::byte* position = input_.data() + sizeof(header);
+  for (uint32_t index = 0; index < header.block_count && fallback_ == Fallback::kNone; ++index) {
+    BlockHeader block;
+    std::memcpy(&block, position, sizeof(block));
+    std::vector<double> values(value_count_);
+    std::memcpy(values.data(), position + sizeof(block), value_count_ * sizeof(double));
+    position += sizeof(block) + value_count_ * sizeof(double);
+    tree_.add_block(signature_.kind(), {static_cast<uint8_t>(block.level), block.first_task}, std::move(values));
   }
 }
 

@@ -4,7 +4,6 @@
 
 #include "sync/channel_set.h"
 #include "sync/reduction_tree.h"
-#include "sync/transfer_cursor.h"
 
 namespace floe {
 
@@ -52,17 +51,9 @@ class DirectCollective {
     uint32_t value_count = 0;
   };
 
-  /// Precedes the values of each block in a message.
-  struct BlockHeader {
-    uint32_t level = 0;
-    uint32_t first_task = 0;
-  };
-
   void add_leader_stages(uint32_t task_index, std::span<const uint32_t> leader_tasks);
   void begin_stage(const Stage& stage);
   bool poll_stage(const Stage& stage);
-  /// Returns whether the whole message has arrived.
-  bool read_message(TaskChannel& channel);
   void merge_message(const Stage& stage);
   void compute_result();
 
@@ -78,15 +69,10 @@ class DirectCollective {
   std::vector<double> result_;
   size_t stage_index_ = 0;
   bool has_begun_stage_ = false;
-  /// The unwritten part of the stage's message: these headers, and the values in `tree_` or `result_`.
-  TransferCursor output_;
-  MessageHeader output_header_;
-  std::vector<BlockHeader> output_block_headers_;
-  /// The unread part of the peer's message: first `input_header_`, and then `input_blocks_`.
-  TransferCursor input_;
-  MessageHeader input_header_;
-  bool awaits_input_header_ = false;
-  std::vector<std::pair<BlockHeader, std::vector<double>>> input_blocks_;
+  std::vector<std::byte> output_;
+  size_t written_size_ = 0;
+  std::vector<std::byte> input_;
+  size_t read_size_ = 0;
 };
 
 }  // namespace floe

@@ -1,6 +1,6 @@
 #include "sync/task_channel.h"
 
-#include "sync/copy_bytes.h"
+#include <cstring>
 
 namespace floe {
 
@@ -40,7 +40,7 @@ size_t TaskChannel::write(std::span<const std::byte> bytes) {
     if (part_size == 0) {
       break;
     }
-    copy_bytes(space.data(), bytes.data() + size, part_size);
+    std::memcpy(space.data(), bytes.data() + size, part_size);
     commit_write(part_size);
     size += part_size;
   }
@@ -102,7 +102,7 @@ size_t TaskChannel::read(std::span<std::byte> bytes) {
     if (part_size == 0) {
       break;
     }
-    copy_bytes(bytes.data() + size, input.data(), part_size);
+    std::memcpy(bytes.data() + size, input.data(), part_size);
     commit_read(part_size);
     size += part_size;
   }

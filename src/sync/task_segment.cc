@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "sync/copy_bytes.h"
 #include "sync/reduction_tree.h"
 
 namespace floe {
@@ -22,7 +21,7 @@ static_assert(std::atomic<uint64_t>::is_always_lock_free && std::atomic<TimePoin
 
 void TaskSegment::Values::assign(std::span<const double> source) {
   const size_t size = std::min(source.size(), elements.size());
-  copy_bytes(elements.data(), source.data(), size * sizeof(double));
+  std::copy_n(source.begin(), size, elements.begin());
   count.store(size, std::memory_order_release);
 }
 
@@ -214,10 +213,8 @@ void TaskSegment::complete_collective(wire::CollectiveSignature signature, uint6
   ReductionTree tree;
   for (const uint32_t task_index : layout_.local_tasks) {
     if (signature.count() > 0 && slots_[task_index].collective_number > completed_count) {
-      const std::span<const double> contribution = get_contribution(task_index);
-      std::vector<double> values(contribution.size());
-      copy_bytes(values.data(), contribution.data(), contribution.size_bytes());
-      tree.add_block(signature.kind(), {0, task_index}, std::move(values));
+      const std::span<const double> values = get_contribution(task_index);
+      tree.add_block(signature.kind(), {0, task_index}, {values.begin(), values.end()});
     }
   }
   publish_result(std::move(tree).take_result(signature.kind()));

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <type_traits>
-
-#include "sync/copy_bytes.h"
 
 namespace floe {
 namespace {
@@ -14,11 +11,7 @@ template <bool kIsPacking>
 void copy_pieces(std::byte* buffer, uintptr_t address, auto size, size_t count, size_t stride) {
   for (size_t index = 0; index < count; ++index, buffer += size, address += stride) {
     auto* piece = reinterpret_cast<std::byte*>(address);  // NOLINT(performance-no-int-to-ptr): strides wrap around.
-    if constexpr (std::is_integral_v<decltype(size)>) {
-      copy_bytes(kIsPacking ? buffer : piece, kIsPacking ? piece : buffer, size);
-    } else {
-      std::memcpy(kIsPacking ? buffer : piece, kIsPacking ? piece : buffer, size);
-    }
+    std::memcpy(kIsPacking ? buffer : piece, kIsPacking ? piece : buffer, size);
   }
 }
 

@@ -20,7 +20,6 @@
 #include "client/space/space_mapping.h"
 #include "client/tasks/channel_setup.h"
 #include "ipc/mapped_memory.h"
-#include "sync/copy_bytes.h"
 
 namespace floe {
 namespace {
@@ -388,7 +387,7 @@ Result<> TaskRunner::run_collective(wire::CollectiveKind kind, std::span<double>
           if (result.size() != part.size()) {
             return make_error(ErrorCode::kSystem, "a reduction of {} values ended without its result", part.size());
           }
-          copy_bytes(part.data(), result.data(), result.size_bytes());
+          std::ranges::copy(result, part.begin());
           values = values.subspan(part.size());
         } while (!values.empty());
         return Ok{};
