@@ -41,6 +41,9 @@ constexpr double kSlowdownFraction = 0.75;
 constexpr double kMinStallSeconds = 2 * kMaxBatchSeconds;
 constexpr ptrdiff_t kMinRecoverySampleCount = 2;
 constexpr double kStallRateFraction = 0.5;
+/// Writers avoid a disk below this fraction of the usual rate.
+constexpr double kCollapsedRateFraction = 0.125;
+constexpr int kMaxRecheckBatchCount = 256;
 /// Keeps the rates finite on a disk that takes no time.
 constexpr double kMinSeconds = 1e-4;
 
@@ -63,6 +66,38 @@ Future<> DiskRateMeter::probe_disk(Disk& disk, uint64_t size_limit) {
   }
   probed_rate_ = rate_;
   samples_ = {{rate_ * to_seconds(kProbeDuration), to_seconds(kProbeDuration)}};
+  static_cast<void>(co_await disk.remove_file(kProbeFileName).as_result());
+  co_return Ok{};
+}
+
+bool DiskRateMeter::is_stall_unconfirmed() const {
+  const auto is_stall = [](const Sample& sample) { return sample.seconds > kMinStallSeconds; };
+  const auto stall = std::ranges::find_if(samples_, is_stall);
+  return std::ranges::count_if(samples_, is_stall) == 1 && stall != samples_.begin() &&
+         samples_.end() - (stall + 1) < kMinRecoverySampleCount &&
+         rate_ < kCollapsedRateFraction * (stall - 1)->get_rate();
+}
+
+// The disk may really be that slow, so the batches start small, and grow only while they are short.
+Future<> DiskRateMeter::recheck_stall(Disk& disk, uint64_t size_limit, Function<bool()> is_disk_idle) {
+  const uint64_t max_size = std::min(size_limit, kMaxProbeWriteSize);
+  uint64_t size = std::min(get_batch_size_limit(), kMaxProbeWriteSize) / kPageSize * kPageSize;
+  for (int count = 0; count < kMaxRecheckBatchCount && size <= max_size && is_stall_unconfirmed() && is_disk_idle();
+       ++count) {
+    const TimePoint start = clock_.now();
+    std::vector<Buffer> pages(size / kPageSize, make_incompressible_page());
+    begin_batch(size);
+    Result<> result = co_await disk.write(kProbeFileName, 0, std::move(pages)).as_result();
+    if (result) {
+      begin_sync();
+      result = co_await disk.sync(kProbeFileName).as_result();
+    }
+    end_batch(static_cast<bool>(result));
+    if (!result) {
+      break;
+    }
+    size *= 2 * size <= max_size && 2 * to_seconds(clock_.now() - start) < kBatchSeconds ? 2 : 1;
+  }
   static_cast<void>(co_await disk.remove_file(kProbeFileName).as_result());
   co_return Ok{};
 }

@@ -23,6 +23,12 @@ class DiskRateMeter : public AsyncScope {
   /// Times a few writes of at most `size_limit` bytes in all to a temporary file. A full disk keeps a low default.
   Future<> probe_disk(Disk& disk, uint64_t size_limit);
 
+  /// Whether the rate has collapsed with one stall, of the disk or of this process, that too few samples have followed.
+  /// Writers avoid such a disk, so no batch may come to correct the rate.
+  bool is_stall_unconfirmed() const;
+  /// Supplies those samples with batches of at most `size_limit` bytes to a temporary file, while `is_disk_idle`.
+  Future<> recheck_stall(Disk& disk, uint64_t size_limit, Function<bool()> is_disk_idle);
+
   /// One batch runs at a time.
   void begin_batch(uint64_t byte_count);
   void begin_sync() { sync_start_ = clock_.now(); }

@@ -55,5 +55,24 @@ TEST_F(DiskRateMeterTest, RepeatedStallsKeepTheRateLow) {
   EXPECT_LE(meter.get_rate(), kSlowRate + 1);
 }
 
+/// The last batch of a flush takes 4 s. Returns the rate of that disk 10 s later, as a fraction of the one before.
+double measure_rate_after_stall(bool has_disk_recovered) {
+  constexpr uint64_t kDiskRate = 20'000'000;
+  SimulatedCluster cluster(3, {.disk = {.bytes_per_second = kDiskRate}});
+  EXPECT_TRUE(cluster.run(cluster.flush_pages(0, make_random_bytes(8 << 20, 1))));
+  const double initial_rate = cluster.get_storage(1).get_write_rate();
+  uint64_t& disk_rate = cluster.get_disk(1).get_options().bytes_per_second;
+  disk_rate = 40'000;
+  cluster.world.scheduler.schedule(1s, [&] { disk_rate = has_disk_recovered ? kDiskRate : disk_rate; });
+  EXPECT_TRUE(cluster.run(cluster.get_store(0).write_stripe(make_random_bytes(40 * kPageSize, 2))));
+  cluster.world.scheduler.run_for(10s);
+  return cluster.get_storage(1).get_write_rate() / initial_rate;
+}
+
+// H1013
+TEST(StalledDiskTest, RateRecoversWithoutFurtherFragments) { EXPECT_GT(measure_rate_after_stall(true), 0.8); }
+
+TEST(StalledDiskTest, RateStaysLowIfTheDiskDoes) { EXPECT_LT(measure_rate_after_stall(false), 0.01); }
+
 }  // namespace
 }  // namespace floe::store

@@ -251,6 +251,10 @@ Future<> FragmentStorage::write_queued_batches() {
     }
     co_await write_batch();
     batch_.clear();
+    if (const auto is_idle = [this] { return queue_.empty() && !is_close_requested_; };
+        is_idle() && rate_meter_.is_stall_unconfirmed()) {
+      co_await rate_meter_.recheck_stall(monitored_disk_, get_free_bytes() / 2, is_idle);
+    }
   }
   is_writing_ = false;
   progress_.notify_all();
