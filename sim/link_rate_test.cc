@@ -87,6 +87,31 @@ TEST_F(LinkRateTest, ThrottledWriterRegainsItsLimitAfterASlowVerification) {
   EXPECT_GT(get_limit(), kPageCount);
 }
 
+// H1012
+TEST_F(LinkRateTest, RatesThatAPowerOnHasLoweredRecoverBeforeAWriterNeedsThem) {
+  constexpr NodeId kSlowNode{6};
+  constexpr uint64_t kSlowRate = 1'000'000;
+  options.node_count = 14;
+  options.node.deadline = 20s;
+  options.world.network.bytes_per_second = 25'000'000;
+  start_cluster();
+  const auto count_slow_nodes = [this] {
+    return std::ranges::count_if(cluster->get_world().get_node_ids(), [this](NodeId node) {
+      return cluster->find_participant(node)->get_store().get_drain_rate() < 10 * kSlowRate;
+    });
+  };
+  expect_completed(start_cut());
+  cluster->cut_all_power();
+  cluster->get_machine(kSlowNode).network.set_rate(kSlowRate);
+  recover();
+  ASSERT_GT(count_slow_nodes(), 1);  // The nodes that have probed their links against it.
+  run_for(12s);
+  EXPECT_EQ(count_slow_nodes(), 1);
+  cluster->get_machine(kSlowNode).network.set_rate(0);
+  run_for(25s);
+  EXPECT_EQ(count_slow_nodes(), 0);
+}
+
 TEST_F(LinkRateTest, FirstLimitOfALaptopCountsEveryCopyOfAPage) {
   constexpr uint64_t kLinkRate = 2'000'000;
   options.node_count = 4;

@@ -53,7 +53,7 @@ class CompressedRateTest : public testing::Test, public AsyncScope {
   SimulatedCluster cluster_;
 };
 
-// 1010
+// H1010
 TEST_F(CompressedRateTest, WriterThatWaitsForItsProcessorKeepsTheRequiredRate) {
   for (const Duration delay : {1ms, 40ms}) {
     set_network_delay(delay);
@@ -63,7 +63,7 @@ TEST_F(CompressedRateTest, WriterThatWaitsForItsProcessorKeepsTheRequiredRate) {
   }
 }
 
-// 1010
+// H1010
 TEST_F(CompressedRateTest, LoweredRateRecoversWithTheLink) {
   set_link_rate(kWriter, 3'000'000);
   EXPECT_LT(write_for(8s, 20e6), 3.3e6);
@@ -78,7 +78,7 @@ TEST_F(CompressedRateTest, SlowHolderDoesNotKeepTheRateLow) {
   EXPECT_GE(get_store().get_drain_rate(), kRequiredRate);
 }
 
-// 1011
+// H1011
 TEST_F(CompressedRateTest, CheckpointThatDrainsPagesAtHalfTheRateKeepsIt) {
   get_store().set_checkpoint_active(true);
   set_link_rate(kWriter, 3'000'000);

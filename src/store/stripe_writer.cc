@@ -496,7 +496,14 @@ Future<> StripeWriter::refine_drain_rate(bool is_simultaneous) {
     co_return Ok{};
   }
   const double known_rate = (is_simultaneous ? shared_link_rate_ : probed_link_rate_).value_or(0);
-  const std::optional<double> rate = co_await prober_.find_higher_rate(list_probe_peers(kProbePeerCount), known_rate);
+  // A probe waits for its slowest peer, so a node that probes alone takes other peers each time.
+  std::vector<NodeId> peers = list_probe_peers(SIZE_MAX);
+  if (!is_simultaneous && !peers.empty()) {
+    std::ranges::rotate(peers,
+                        peers.begin() + static_cast<ptrdiff_t>(kProbePeerCount * ++lone_probe_count_ % peers.size()));
+  }
+  peers.resize(std::min(peers.size(), kProbePeerCount));
+  const std::optional<double> rate = co_await prober_.find_higher_rate(std::move(peers), known_rate);
   if (rate && is_simultaneous) {
     shared_link_rate_ = rate;
   }
@@ -520,10 +527,10 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
   }
   const size_t spare_count = count_spare_holders();
   const double amplification = get_link_amplification();
-  window_.set_required_rate(required_rate);
   const double path_rate = *window_.get_path_rate();
   const double link_rate = std::max(path_rate, is_path_shared_ ? get_probed_link_rate() : 0);
   required_rate = std::max(required_rate, is_path_shared_ ? kMaxVerifiedGrowth * path_rate : 0);
+  window_.set_required_rate(required_rate);
   const double expected_rate = std::min(link_rate, amplification * std::min(required_rate, get_disk_rate()));
   const double min_rate = kMinVerifiedFraction * expected_rate;
   const bool is_lowered = is_path_shared_ && path_rate * amplification < kLinkLimitedFraction * expected_rate;
@@ -538,8 +545,8 @@ Future<> StripeWriter::verify_drain_rate(double required_rate, bool is_retry) {
   for (int attempt = 0; attempt < (may_lower ? 2 : 1) && rate < min_rate; ++attempt) {
     const TimePoint start = clock_.now();
     const uint64_t initial_priority_bytes = router_.get_priority_byte_count();
-    const std::optional<double> sample =
-        co_await prober_.measure_sustained_rate(peers, spare_count, expected_rate, may_lower);
+    const std::optional<double> sample = co_await prober_.measure_sustained_rate(
+        peers, spare_count, expected_rate, may_lower, is_retry ? path_rate * amplification : 0);
     if (!sample) {
       co_return Ok{};
     }

@@ -104,6 +104,7 @@ class StripeWriter : public AsyncScope {
   /// The best result of any probe, and that of the probe that all nodes ran at once.
   std::optional<double> probed_link_rate_;
   std::optional<double> shared_link_rate_;
+  size_t lone_probe_count_ = 0;
   double sustained_link_rate_ = 0;  ///< The highest sample of a verification.
   /// Whether a bottleneck seems to be shared, so that only verifications and stripes may raise the path rate.
   bool is_path_shared_ = false;

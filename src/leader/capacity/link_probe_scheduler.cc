@@ -1,5 +1,7 @@
 #include "leader/capacity/link_probe_scheduler.h"
 
+#include <array>
+
 #include "base/pages.h"
 #include "control/dirty_credit.h"
 #include "control/timing.h"
@@ -13,6 +15,9 @@ constexpr double kHotFlushSeconds = 1;
 constexpr Duration kMinVerificationGap = 1s;
 /// A low result may have had a transient cause, so it is checked again while a node is throttled.
 constexpr Duration kVerificationRetryInterval = 5s;
+/// They span the reload of a large node.
+constexpr std::array<Duration, 8> kFirstProbeRetryDelays = {2s, 2s, 3s, 3s, 5s, 5s, 10s, 20s};
+constexpr double kSlowRateFraction = 0.6;
 
 }  // namespace
 
@@ -60,6 +65,37 @@ Future<> LinkProbeScheduler::verify_drain_rates() {
   }
 }
 
+Future<> LinkProbeScheduler::repeat_first_probes() {
+  for (const Duration delay : kFirstProbeRetryDelays) {
+    co_await sleep_for(context_.clock, delay);
+    const std::vector<NodeId> slow_nodes = list_slow_nodes();
+    if (slow_nodes.empty() || context_.get_record().preparing_cut != kNoCut) {
+      continue;
+    }
+    const wire::MeasureRatesRequestT probe;
+    co_await context_.broadcaster.gather(slow_nodes, probe, context_.options.node_timeout).as_result();
+    std::vector<NodeId> nodes = list_participants(context_.get_record());
+    std::erase_if(nodes, [this](NodeId node) { return !context_.monitor.is_reachable(node); });
+    wire::VerifyDrainRateRequestT verification = make_drain_rate_verification(context_, true);
+    verification.is_retry = true;
+    co_await context_.broadcaster.gather(nodes, verification, context_.options.node_timeout).as_result();
+  }
+  co_return Ok{};
+}
+
+std::vector<NodeId> LinkProbeScheduler::list_slow_nodes() const {
+  const auto get_rate = [this](NodeId node) { return context_.monitor.get_report(node).drain_rate; };
+  std::vector<NodeId> nodes = list_participants(context_.get_record());
+  std::erase_if(nodes, [&](NodeId node) { return !context_.monitor.is_reachable(node) || get_rate(node) == 0; });
+  std::ranges::stable_sort(nodes, {}, get_rate);
+  const double median_rate = nodes.empty() ? 0 : get_rate(nodes[nodes.size() / 2]);
+  std::erase_if(nodes, [&](NodeId node) {
+    return get_rate(node) >= kSlowRateFraction * median_rate ||
+           context_.monitor.get_report(node).is_credit_limited_by_memory;
+  });
+  return nodes;
+}
+
 Future<> LinkProbeScheduler::follow_raised_limits() {
   std::map<NodeId, uint64_t> limit_by_node;
   std::optional<TimePoint> due_time;
@@ -91,6 +127,7 @@ Future<> LinkProbeScheduler::follow_raised_limits() {
 
 Future<> LinkProbeScheduler::run() {
   follow_raised_limits().detach();
+  repeat_first_probes().detach();
   verify_drain_rates().detach();
   while (true) {
     std::vector<NodeId> nodes = list_participants(context_.get_record());

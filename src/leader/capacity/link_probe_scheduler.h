@@ -33,6 +33,10 @@ class LinkProbeScheduler : public AsyncScope {
 
   /// Never completes.
   Future<> verify_drain_rates();
+  /// The probes of a restore compete with the reload. Slow nodes repeat them, before their tasks need the credit.
+  Future<> repeat_first_probes();
+  /// Returns the nodes whose rate limits their dirty pages, and is far below the median.
+  std::vector<NodeId> list_slow_nodes() const;
   /// Measures and verifies all links at once, as a restore does, after a configured limit has risen. Never completes.
   Future<> follow_raised_limits();
   /// Returns the nodes with many dirty pages, the longest flush first.
