@@ -132,7 +132,7 @@ that every retained cut is whole without it.
 | Size | Rule |
 |---|---|
 | Stripe | A fragment takes 22 ms of one disk, and the stripe 22 ms of the link. At most 4 MiB, and 1/8 of the buffer limit. While pages compress, it holds up to twice as many. |
-| Window: a writer's stripes in flight | Starts at 2, and grows up to the buffer limit while stripes complete within 400 ms or 2.5 batches of their disks. Above 16 MiB and with 8 or more writers, it is 50 ms or 60 syncs. That time is a fifth longer for a writer that lags the others, and shorter for one that leads. |
+| Window: a writer's stripes in flight | Starts at 2, and grows up to the buffer limit while stripes complete within 400 ms or 2.5 batches of their disks. Above 16 MiB and with 8 or more writers, it is 50 ms or 60 syncs. That time is a fifth longer for a writer that lags the others, and shorter for one that leads. Below 400 ms it is up to 2.5 times as long for one that lags. |
 | Minimum window | 3 stripes, or one less with 8 or more writers. A writer with more pending bytes than the mean of its set's writers gets proportionally more. |
 | Batch: what a holder writes with one `pwritev` and one sync | Up to 100 ms of the disk. If syncs take over 4 ms, up to 24 times their duration, 500 ms and 64 MiB. |
 

@@ -19,6 +19,9 @@ constexpr uint64_t kLargeWindowSize = uint64_t{16} << 20;
 constexpr double kTargetBatchCount = 2.5;
 /// A writer that is behind its competitors has a longer target, by up to this factor, so that all finish together.
 constexpr double kMaxTargetFactor = 1.2;
+/// Below kTargetLatency it is longer by the cube of its weight, up to this factor. The others keep the disks' queues at
+/// their own target, so a writer with a slow processor or link would otherwise have no time for its own stages.
+constexpr double kMaxCatchUpFactor = 2.5;
 /// One stripe for each stage: the writer's link, the relay's link and the disks.
 constexpr double kPipelineStripeCount = 3;
 /// The stripes that are sent before any holder has reported. Those that meet a slow disk are written twice.
@@ -70,6 +73,7 @@ void WriteWindow::set_competitors(const Competitors& competitors) {
   const double weight =
       own_bytes * static_cast<double>(writer_count) / (own_bytes + static_cast<double>(competitors.pending_bytes));
   target_factor_ = std::clamp(weight, 1 / kMaxTargetFactor, kMaxTargetFactor);
+  catch_up_factor_ = std::min(weight * weight * weight, kMaxCatchUpFactor);
   is_saturated_ = writer_count >= kSaturatingWriterCount;
   min_stripe_count_ = kPipelineStripeCount * std::max(1.0, weight) - (is_saturated_ ? 1 : 0);
   if (is_saturated_ && weight < kMinorWriterWeight && stripe_count_ <= kPipelineStripeCount + 1) {
@@ -135,9 +139,10 @@ void WriteWindow::complete_stripe(const Completion& completion) {
   const double step = std::min(1.0, static_cast<double>(completion.byte_count) / static_cast<double>(stripe_size_));
   const Duration min_target_latency =
       is_saturated_ && get_size() > kLargeWindowSize ? kLargeWindowTargetLatency : kTargetLatency;
-  const Duration target_latency =
-      from_seconds(target_factor_ *
-                   std::max(to_seconds(min_target_latency), kTargetBatchCount * to_seconds(completion.batch_duration)));
+  const double base_seconds =
+      std::max(to_seconds(min_target_latency), kTargetBatchCount * to_seconds(completion.batch_duration));
+  const double catch_up_seconds = std::min(catch_up_factor_ * base_seconds, to_seconds(kTargetLatency));
+  const Duration target_latency = from_seconds(std::max(target_factor_ * base_seconds, catch_up_seconds));
   if (completion.latency > target_latency) {
     stripe_count_ = std::max(kInitialStripeCount, stripe_count_ - step / 2);
   } else if (is_window_full && get_size() < size_limit_) {

@@ -146,6 +146,7 @@ class WriteWindow : public AsyncScope {
   double stripe_count_ = 0;
   double min_stripe_count_ = 0;
   double target_factor_ = 1;
+  double catch_up_factor_ = 1;
   uint64_t in_flight_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t pending_bytes_ = 0;

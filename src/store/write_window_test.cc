@@ -48,5 +48,24 @@ TEST_F(WriteWindowTest, ThroughputRaisesThePathRateAlthoughTheWindowIsNotFull) {
   EXPECT_THAT(*window_.get_path_rate(), testing::AllOf(testing::Gt(140e6), testing::Le(151e6)));
 }
 
+TEST_F(WriteWindowTest, LaggingWriterHasTimeForItsOwnStagesBesideTheQueuesOfTheDisks) {
+  // Returns the stripes in flight once the window has settled, among 15 others with 1,000 stripes pending.
+  const auto count_window_stripes = [this](uint64_t pending_count, Duration latency) {
+    WriteWindow window(cluster_.world.get_machine(0).get_router());
+    window.set_pending_bytes(pending_count * kStripeBytes);
+    for (int index = 0; index < 200; ++index) {
+      while (window.wait_for_capacity().is_ready()) {
+        window.add_stripe(kStripeBytes, kStripeBytes);
+      }
+      window.set_competitors({.writer_count = 15, .pending_bytes = kStripeBytes * 15 * 1000});
+      window.complete_stripe({.byte_count = kStripeBytes, .latency = latency, .batch_duration = 60ms});
+    }
+    return window.get_in_flight_bytes() / kStripeBytes;
+  };
+  EXPECT_LT(count_window_stripes(1000, 250ms), 20);
+  EXPECT_GT(count_window_stripes(1400, 250ms), 40);
+  EXPECT_LT(count_window_stripes(9000, 500ms), 30) << "only the minimum window grows with the weight";
+}
+
 }  // namespace
 }  // namespace floe::store
