@@ -144,7 +144,13 @@ void prefault_memory_periodically(Timer& timer, WorkerPool& pool) {
 }
 
 /// The node reports a seal that is missing or damaged.
-Future<> reserve_reloaded_frames(UserfaultMapping& mapping, Disk& disk, const NodeOptions& options) {
+Future<> reserve_reloaded_frames(UserfaultMapping& mapping, Clock& clock, Disk& disk, const NodeOptions& options) {
+  // A cluster that forms sooner gains nothing, and needs the processors.
+  constexpr Duration kReserveDelay = 2s;
+  co_await sleep_for(clock, kReserveDelay);
+  if (mapping.has_lease()) {
+    co_return Ok{};
+  }
   const Buffer bytes = co_await disk.read_file(kSealFileName);
   const Result<wire::SealT> seal = decode_seal(bytes);
   if (const uint64_t size = seal && seal->record ? estimate_reloaded_size(*seal->record, options) : 0; size > 0) {
@@ -210,7 +216,7 @@ Result<> run_on_linux(NodeConfiguration& configuration, const Path& configuratio
   const Environment environment{loop,     random,   compute,     **network, **disk,      *creation_token, **mapping,
                                 metadata, launcher, member_file, &power,    &task_files, &shared_files};
 
-  reserve_reloaded_frames(**mapping, **disk, options).detach();
+  reserve_reloaded_frames(**mapping, loop, **disk, options).detach();
   Node node(environment, options);
   const auto server = ClientServer::open(
       loop, configuration.socket, **mapping,
