@@ -87,6 +87,25 @@ TEST_F(LinkRateTest, ThrottledWriterRegainsItsLimitAfterASlowVerification) {
   EXPECT_GT(get_limit(), kPageCount);
 }
 
+// H1011
+TEST_F(LinkRateTest, CheckpointAtOverHalfTheRateLowersTheLimitAtItsEnd) {
+  constexpr uint64_t kPageCount = 6000;
+  options.node_count = 14;
+  options.world.network.bytes_per_second = 4'000'000;
+  start_cluster();
+  const auto get_rate = [this] { return cluster->find_participant(kNode1)->get_store().get_drain_rate(); };
+  store_pages(kNode1, {first_page, kPageCount}, 1);
+  run_for(5s);
+  const double initial_rate = get_rate();
+  cluster->get_machine(kNode1).network.set_rate(2'600'000);
+  Future<wire::CutReplyT> checkpoint = start_cut();
+  run_for(7s);
+  EXPECT_GT(get_rate(), 0.95 * initial_rate);
+  expect_completed(std::move(checkpoint));
+  run_for(2s);
+  EXPECT_LT(get_rate(), 2'700'000);
+}
+
 // H1012
 TEST_F(LinkRateTest, RatesThatAPowerOnHasLoweredRecoverBeforeAWriterNeedsThem) {
   constexpr NodeId kSlowNode{6};

@@ -13,4 +13,4 @@ If they are lower at the checkpoint's end, a probe decides, up to the highest ra
 
 **Cost.** If a link really slows during a checkpoint, and its pages still drain at half the needed rate, the limit and the prediction follow only at the checkpoint's end.
 
-**Test.** `CompressedRateTest.CheckpointThatDrainsPagesAtHalfTheRateKeepsIt` fails without the fix. The two tests after it guard the bound.
+**Test.** `CompressedRateTest.CheckpointThatDrainsPagesAtHalfTheRateKeepsIt` fails without the fix. So does `LinkRateTest.CheckpointAtOverHalfTheRateLowersTheLimitAtItsEnd`. Two more tests guard the bound.
