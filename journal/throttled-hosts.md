@@ -54,9 +54,26 @@ A replay fed `LoadBalancer` with synthetic times of 950 tasks on 330 hosts: 53 s
 | 20; 12% apart; 5 min | 218; 199 | 4.62; 3.98; 3.94; 3.40 |
 | 20; drifting by 15%; 5 min | 182; 154 | 5.08; 4.12; 4.29; 3.61 |
 
-- **A.** A gain of 20% or more also counts for the time that no window has covered: the start-up, checkpoints and reloads. At 10%, the steps in 900 s changed by −7 to +6%, so that was rejected.
+- **A.** A gain of 20% or more also counts for the time that no window has covered: the start-up, checkpoints and reloads. At 10% alone, the steps in 900 s changed by −7 to +6%.
 - **B.** The estimate of an emptied host returned to the mean within 10 minutes, so the balancer moved tasks back to starved hosts. That time is now at least 100 moves.
 - A window now counts although some node misses its survey. An emptied host that missed one also lost its estimate, and took its share when it answered again.
+
+A and B did not suffice. In a second rehearsal on 36 machines, one host computed for 3.0 s and the median for 1.45, and nothing moved in 95 s. The guess was that the model took a slow
+processor for heavy tasks. A replay of those machines' times showed otherwise: it finds a slowness of 1.5 to 2.0, and the right plan. But the next slowest hosts leave a gain of only 20 to 30%,
+which needs minutes to repay a move of 22 s.
+
+- **C.** A clear gain needs to repay only a quarter of a long move, and before the first move 10% is clear. A job with gigabytes in a task is likely to run for far longer than it has.
+
+| Replay | With A and B | Also with C |
+|---|---|---|
+| Those 36 machines: the first move, s, of which 26 are start-up; 8 seeds with 5% noise | 71 to 128 | 38 to 40 |
+| The same with 12% noise | 75 to 227 | 38 to 119 |
+| 330 hosts, none starved, 20% apart: the first move, s; steps in 900 s | 267; 317 | 107; 327 |
+| 20 starved: the same | 199; 200 | 94; 208 |
+| Speeds that drift by 15%, with 0 to 20 starved: steps in 900 s | 176 to 288 | 1 to 4% fewer |
+| The same with a checkpoint every minute | 61 to 132 | From 1% more to 15% fewer |
+
+So C costs needless moves where speeds drift, and at most one move in a job that ends soon.
 
 Wrong guess: the choice of moves needs work. It already empties the slowest hosts first. Using the windows of a checkpoint was rejected, since [one of them](load-balancing.md#moving-few-tasks) had overloaded 41 hosts.
 

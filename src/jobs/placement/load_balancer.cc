@@ -1,6 +1,9 @@
 #include "jobs/placement/load_balancer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/pages.h"
@@ -20,6 +23,12 @@ constexpr double kMinGain = 0.04;
 constexpr double kMinUndoneLoss = 0.1;
 /// A gain of this fraction also counts for the time since the last judged window: start-up, cuts and reloads.
 constexpr double kMinClearGain = 0.2;
+/// The same before the job's first move. Later gains of that size are mostly those of speeds that drift.
+constexpr double kMinFirstClearGain = 0.1;
+/// A job whose move takes many seconds is large, and likely to run far longer than it has. So a clear gain needs to
+/// have repaid only this fraction of such a move.
+constexpr double kRepaidMoveFraction = 0.25;
+constexpr double kLongMoveSeconds = 2;
 constexpr double kBackoffFactor = 3;
 constexpr int kMaxUselessMoveCount = 8;
 /// Noise alone reaches the threshold of a move once in about e^(2 * this) windows.
@@ -108,7 +117,8 @@ std::optional<TaskPlacement> LoadBalancer::add_window(PlacementProblem& problem,
     gain = 1 - baseline_->step_time / step_time;
   }
   unjudged_time_ += to_seconds(unmeasured_time + length);
-  const bool is_clear_gain = gain >= kMinClearGain && useless_move_count_ == 0;
+  const bool is_clear_gain =
+      gain >= (requested_placement_.empty() ? kMinFirstClearGain : kMinClearGain) && useless_move_count_ == 0;
   lost_time_ = std::max(0.0, lost_time_ + (gain - kMinGain) * (is_clear_gain ? unjudged_time_ : to_seconds(length)));
   unjudged_time_ = window_count_ == 1 ? unjudged_time_ : 0;
   quiet_window_count_ = lost_time_ > 0 && useless_move_count_ == 0 ? 0 : quiet_window_count_ + 1;
@@ -116,7 +126,15 @@ std::optional<TaskPlacement> LoadBalancer::add_window(PlacementProblem& problem,
   TaskPlacement target = must_undo ? baseline_->placement : plan_;
   const double backoff = must_undo ? 1 : std::pow(kBackoffFactor, useless_move_count_);
   const double noise_time = kNoiseMargin * gain_variance_ / kMinGain * to_seconds(length);
-  if (target == placement_ || lost_time_ < predict_move_time(problem, target) * backoff + noise_time) {
+  double move_time = predict_move_time(problem, target);
+  if (is_clear_gain && move_time > kLongMoveSeconds) {
+    move_time = std::max(kLongMoveSeconds, kRepaidMoveFraction * move_time);
+  }
+  if (target == placement_ || lost_time_ < move_time * backoff + noise_time) {
+    if (is_clear_gain && std::has_single_bit(window_count_)) {
+      spdlog::info("a move would shorten a job's steps by {:.0f}%, but has repaid only {:.3g} s of {:.3g} s",
+                   100 * gain, lost_time_, move_time + noise_time);
+    }
     return std::nullopt;
   }
   if (must_undo) {

@@ -143,6 +143,14 @@ TEST_F(LoadBalancerTest, EmptiesStarvedHostsInTheSecondWindowAfterALongStartUp) 
   EXPECT_EQ(predict_step_time(actual, actual.get_current_placement()), 1);
 }
 
+TEST_F(LoadBalancerTest, ModerateGainNeedNotRepayAllOfALongMove) {
+  create_large_job(0);
+  actual.hosts[5].slowness = 1.5;
+  unmeasured_time = 25s;
+  EXPECT_EQ(run_for(1min), 1);
+  EXPECT_EQ(predict_step_time(actual, actual.get_current_placement()), 1);
+}
+
 TEST_F(LoadBalancerTest, LongStartUpDoesNotTurnNoiseIntoAMove) {
   create_large_job(0);
   host_noise = 0.1;
