@@ -19,8 +19,8 @@ The first traced run, on 36 machines, showed it in a checkpoint. Node 26 was abo
 A second cause is the write window. With fast syncs, a window above 16 MiB shrinks once stripes take 2.5 batches, about 150 ms. The healthy writers keep the disks' queues at just that length,
 so a node that needs 100 ms more for its own stages was held at 16 MiB, however far behind it was.
 
-**Wrong guess:** that the disks idle for a third of the flush. That figure was a mean over the tail. In the traced alarm they needed 10.0 s at their rate, and the flush took 10.1 s.
-The window, the sync batches and the ramp-up were not the limit. The stop and the capture took 0.15 s, and the root and the commit 0.03 s.
+**Wrong guess:** that the disks idle for a third of the flush. That figure was a mean over the tail. In the traced alarm they needed 9.2 s at 116 MB/s, and the flush took 10.1 s.
+So the sync batches, the ramp-up and the last writers together cost a tenth. The stop and the capture took 0.15 s, and the root and the commit 0.03 s.
 
 ## Method
 
@@ -49,7 +49,7 @@ Every byte was restored without two disks. The machine was loaded, and the later
 | The same, only if it also has more pending pages than the mean | That cured it. Dropped by reasoning once the traces came: pages that do not compress make half of a set lag in that sense, and those writers need every disk. |
 | Compare the latency of each writer's own stages | Rejected from the traces. It was 243 ms on the slow node and about 200 ms on others, since a window grows until it has a queue. |
 | **Compare pending pages over the recent stored rate** | Chosen. It needs no history at the observer, and 4 bytes of the padding of a holder's status. Thresholds from 1.15 to 1.35 differed by 0.04 or less. |
-| Let a lagging writer relay through busy holders | Worse in every case, 1.43 to 1.53 with one starved node. It saves a ninth of the node's bytes, but adds a hop to each stripe. |
+| Let a lagging writer relay through busy holders | Worse in every case: 1.53 in place of 1.43 with one starved node. It saves a ninth of the node's bytes, but adds a hop to each stripe. |
 | Keep relayed fragments off the writer's own disk | 0.02 or less. Dropped. |
 | **A longer latency target for a writer that is behind** | Chosen, up to 400 ms, so that windows below 16 MiB and slow disks see no change. |
 | A thorough codec, since the freeze waits for disks | Not built. It saves 2 to 5%, and the traced nodes had only 0.6 to 1.3 of 3 cores idle. |
@@ -60,7 +60,8 @@ The penalty only ranks the holders of one set. So it narrows no stripe and chang
 ## Cost
 
 In the 37 older scenarios of `store_benchmark`, with one seed, the ratio changed by 0.035 or less, with three exceptions. `256-hot64-half` rose from 1.38 to 1.46, and `256-hot64` and
-`256-one-full-set` fell by 0.04 and 0.06. `256-hot4` stayed at 1.018. With a starved node the others finish 0.6 s later, since 15 disks do the work of 16.
+`256-one-full-set` fell by 0.04 and 0.06. `256-hot4` stayed at 1.018. On 256 real nodes with 8 cores of a loaded machine, that freeze took 1.037 to 1.049 rooflines before, and 1.043 to 1.053 after, in three runs each.
+With a starved node the others finish 0.6 s later, since 15 disks do the work of 16.
 A lagging writer has more bytes in flight, within the same buffer limit.
 
 ## What stands in the way
