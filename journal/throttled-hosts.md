@@ -16,6 +16,8 @@ A rehearsal on 36 such machines logged every change of a limit. In its freeze th
 | The probes of a power-on run beside the reload | 5 of 34 nodes started at 4 to 69 MB/s, and stayed there for 22 s or more | [H1012](bugs/H1012-power-on-lowers-limits.md) |
 | One stall set the rate of a disk, which writers then avoided | On 7 overloaded machines the cluster's rate fell from 111 to 1.8 MB/s with a stall of 2 s | [H1013](bugs/H1013-stall-pins-disk-rate.md) |
 
+In a second rehearsal, with the first two changes, no checkpoint throttled a node. One node's sample fell to 63 MB/s, and its rate was held at 96. The other two changes have not run on separate machines.
+
 Wrong guess: one slow holder lowers the samples of stripes. With a holder's link at 1/250 of the others', the earlier code kept the rate in the simulator. It lowers the first probes instead (H1012).
 
 ## Relief
