@@ -79,7 +79,7 @@ class ChunkMapping : public ScriptedCluster {
   /// Unless `event` is kFirstAccess, the task first writes all pages in random order, which leaves no links.
   void start_job_until(Event event) {
     options.node_count = 6;
-    options.node.deadline = 4min;
+    options.node.deadline = deadline;
     options.node.is_cut_cache_enabled = event != Event::kPowerOnWithoutPreload;
     step = [this](SimulatedProcess& process, SimulatedTask& /*task*/, SimulatedMachine& machine) {
       return run_step(process, machine, *this);
@@ -120,6 +120,7 @@ class ChunkMapping : public ScriptedCluster {
   }
   uint64_t get_dirty_count() { return get_space(host).get_dirty_budget().get_used(); }
 
+  Duration deadline = 4min;
   NodeId host = NodeId::kNone;
 
  private:
@@ -202,6 +203,42 @@ TEST_F(ChunkMapping, WriterThatTurnsSparseGetsFewerExtraChunksThanItHasUsed) {
     EXPECT_LE(get_dirty_count(), 2 * dense_range.count - kChunkPageCount + sparse_offsets.size());
     expect_completed(start_cut());
   }
+}
+
+/// The dirty limit is about half of the region. The first pass is no stream, whose links would widen later faults.
+class ThrottledChunkMapping : public ChunkMapping {
+ protected:
+  ThrottledChunkMapping() {
+    deadline = 2s;
+    options.world.disk.bytes_per_second = 20'000'000;
+  }
+  const Writeback& get_writeback() { return get_space(host).get_writeback(); }
+};
+
+TEST_F(ThrottledChunkMapping, ChunksAreMappedAsSoonAsTheWorkingSetFitsAgain) {
+  start_job_until(Event::kFirstAccess);
+  run_passes({{list_column_offsets(32, 4), Access::kWrite}});
+  constexpr PageRun kKeptRange{0, kPassPageCount / 8};
+  const PageRun discarded_run{first_page + kKeptRange.count, kPassPageCount - kKeptRange.count};
+  const Connection connection = wait_for(cluster->attach(host));
+  cluster->get_memory_oracle().begin_discard(connection.generation, discarded_run, true);
+  const wire::DiscardMemoryRequestT request{.offset = discarded_run.first * kPageSize,
+                                            .size = discarded_run.get_byte_count()};
+  wait_for(cluster->call(connection, request));
+  ASSERT_GT(get_writeback().get_working_set_count(), get_writeback().get_unbatched_count());
+  const uint64_t initial_probe_count = get_probe_count("coherence.resident_chunk_mapped");
+  run_passes({{shuffle_offsets(list_strided_offsets(1, kKeptRange)), Access::kWrite}});
+  EXPECT_GT(get_probe_count("coherence.resident_chunk_mapped"), initial_probe_count);
+}
+
+TEST_F(ThrottledChunkMapping, RandomWriterGetsNoChunksOfWrittenPages) {
+  start_job_until(Event::kFirstAccess);
+  run_passes({{list_column_offsets(32, 4), Access::kWrite}});
+  const uint64_t initial_count = get_writeback().get_written_count();
+  ASSERT_GT(initial_count, kPassPageCount / 4);
+  const uint64_t initial_probe_count = get_probe_count("coherence.resident_chunk_mapped");
+  run_passes({{shuffle_offsets(list_strided_offsets(1)), Access::kWrite}});
+  EXPECT_EQ(get_probe_count("coherence.resident_chunk_mapped"), initial_probe_count);
 }
 
 TEST_F(ChunkMapping, ReadsOfAHaloLeaveItsChunkToTheUnusedPageMover) {

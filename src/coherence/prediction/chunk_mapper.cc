@@ -122,20 +122,22 @@ ChunkMapper::Estimate ChunkMapper::update_density(const PageFault& fault) {
 void ChunkMapper::map_chunk_if_dense(const PageFault& fault, PageRun run, WriteExtender::Mapper map) {
   const bool is_write = fault.access == Access::kWrite;
   const Estimate estimate = update_density(fault);
-  // While a lack of credit or frames forces writeback, each extra dirty page is one more to write.
-  const bool is_writeback_forced =
-      writeback_.get_working_set_count() > writeback_.get_unbatched_count() || is_memory_short();
-  if (estimate.density == Density::kSparse || (is_write && is_writeback_forced)) {
+  if (estimate.density == Density::kSparse || (is_write && is_memory_short())) {
     return;
   }
+  // While a lack of credit forces writeback, a random writer would dirty each chunk again and again. Zero pages it can
+  // dirty only once.
+  const bool is_credit_short = is_write && writeback_.get_working_set_count() > writeback_.get_unbatched_count() &&
+                               writeback_.get_working_set_count() > get_high_watermark(writeback_.get_credit_count());
   const PageRun region = access_.get_region(fault.page);
   // The fault may be a read of a halo just beyond the task's block, so it shows only the use of the chunk before.
   if (estimate.dense_count > 0) {
     pages_.unused_pages.clear(get_chunk_at_distance(fault.page, -estimate.direction, region));
   }
   const auto is_mappable = [&](PageIndex page, const PageEntry& entry) {
-    return entry.is_resident && entry.is_idle() && !(entry.is_owned() && entry.storage == Storage::kZero) &&
-           !run.contains(page) && (!is_write || extender_.is_ready(page, entry));
+    return !is_credit_short && entry.is_resident && entry.is_idle() &&
+           !(entry.is_owned() && entry.storage == Storage::kZero) && !run.contains(page) &&
+           (!is_write || extender_.is_ready(page, entry));
   };
   for (PageRun other_run : pages_.table.find_runs(get_chunk_at_distance(fault.page, 0, region), is_mappable)) {
     if (is_write) {
