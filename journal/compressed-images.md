@@ -1,5 +1,7 @@
 # Compressing images at once
 
+The images of a bulk writer now [take another path](memory-of-a-checkpoint.md), with any `memory`.
+
 ## Problem
 
 A checkpoint of 28 s cost [the 2 TB run](where-the-time-goes.md) 19 s. On 16 machines, one step stalled for 13 s in a checkpoint of 14 s.
