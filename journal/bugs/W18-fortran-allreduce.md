@@ -8,6 +8,6 @@ An independent tester (a model) found it. The call reduced the array's first fou
 
 **Fix.** The binding packs and unpacks the values itself.
 
-**Cost.** Copies of the values, also of contiguous ones.
+**Cost.** Copies of the values, unless their addresses are adjacent.
 
 **Test.** `test_fortran_allreduce_changes_only_its_section` in `tests/bindings/test_client_calls.py`.
