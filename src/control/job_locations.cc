@@ -1,5 +1,6 @@
 #include "control/job_locations.h"
 
+#include <map>
 #include <set>
 
 #include "coherence/protocol/home_map.h"
@@ -160,6 +161,7 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
   location.idle_hosts = request.idle_hosts;
   location.standby = request.standby;
   location.job_id = request.job_id;
+  location.first_log_version = request.first_log_version;
   location.task_count = request.task_count;
   location.group = find_or_add_group(record, request.group).name;
   if (request.is_changed || previous.hosts != request.hosts) {
@@ -169,6 +171,10 @@ Result<> apply_location_request(ClusterRecord& record, const wire::RecordJobLoca
 }
 
 void reset_job_locations(ClusterRecord& record, const GroupScope& groups, std::vector<NodeId> homes, bool is_orphaned) {
+  std::map<uint64_t, uint64_t> first_log_version_by_job;
+  for (const auto& location : record.job_locations) {
+    first_log_version_by_job[location->job_id] = location->first_log_version;
+  }
   std::erase_if(record.job_locations, [&](const auto& location) { return includes_group(groups, location->group); });
   if (homes.empty()) {
     return;
@@ -187,7 +193,8 @@ void reset_job_locations(ClusterRecord& record, const GroupScope& groups, std::v
                                                    .is_orphaned = is_orphaned,
                                                    .job_id = job->id,
                                                    .task_count = job->task_count,
-                                                   .group = cut.group};
+                                                   .group = cut.group,
+                                                   .first_log_version = first_log_version_by_job[job->id]};
       }
     }
   }

@@ -328,15 +328,40 @@ def test_random_programs_keep_every_byte_and_run_on_only_with_the_files_of_the_c
             job = machine.wait_for_rollback()
 
 
-@pytest.mark.xfail(reason="W900: only the index shows that a job's first change was logged", raises=AssertionError,
-                   strict=True)
-def test_loss_of_the_logs_and_the_index_is_noticed_if_the_cut_precedes_the_first_change(machine):
+def append_first_after_checkpoint(machine):
+    (machine.server_directory / "log").write_text("1\n")
     machine.power_on()
     machine.start_job()
     machine.save_checkpoint()
-    machine.run_commands("echo 1 >> log")
+    machine.run_commands("echo 2 >> log")
+    version = int(next(machine.get_machine_path(machine.directory).glob("*/.floe-undo-*/*-*")).name.split("-")[0])
+    seal = machine.get_directory(0) / "disk" / "seal"
+    wait_until(lambda: version.to_bytes(8, "little") in seal.read_bytes(), "the cluster record has the log's version")
+
+
+def test_loss_of_the_logs_and_the_index_is_noticed_if_the_cut_precedes_the_first_change(machine):
+    append_first_after_checkpoint(machine)
     LOG_LOSSES["both_directories"](machine)
     assert machine.restore_checkpoint()["state"] == "paused"
+    machine.run("resume", "--accept-program", "job")
+    machine.run_commands("true")
+    machine.save_checkpoint()
+    assert machine.restore_checkpoint()["state"] == "running"
+
+
+def test_job_waits_for_a_late_undo_directory_if_the_cut_precedes_the_first_change(machine):
+    undo_directory = machine.directory / "undo"
+    machine.mount_disk(undo_directory)
+    machine.set_undo_directory(undo_directory)
+    append_first_after_checkpoint(machine)
+    machine.cut_power()
+    machine.forget_later_commands()
+    machine.unmount_disk(undo_directory)
+    machine.power_on()
+    assert machine.wait_for_rollback()["state"] == "paused"
+    machine.mount_disk(undo_directory)
+    wait_until(lambda: machine.get_job()["state"] == "running", "the job resumes")
+    assert_exact(machine, machine.wait_for_rollback(), {"log": "1\n"})
 
 
 @pytest.mark.xfail(reason="L901: an ended job's files are examined only during the restore", raises=AssertionError,

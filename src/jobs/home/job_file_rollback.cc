@@ -51,7 +51,7 @@ wire::RollBackFilesRequestT Job::make_rollback_request() const {
   request.own_version = get_file_version();
   request.is_listing_only = request.accepts_missing_logs = record_.is_file_version_stale;
   request.must_log_changes = cluster_.is_job_in_abandoned_cut(record_.id);
-  request.first_log_version = record_.first_log_version;
+  request.first_log_version = get_first_log_version(record_, cluster_.find_job_location(record_.request->name));
   for (size_t index = 0; index < record_.append_files.size(); ++index) {
     if (const wire::AppendFileRecordT& file = *record_.append_files[index];
         file.must_truncate && file.is_size_of_earlier_save) {
@@ -127,9 +127,10 @@ Future<wire::RollBackFilesReplyT> Job::roll_back_files(std::vector<NodeId> hosts
       skip_truncation(record_, index);
     }
   }
-  if (request.accepts_missing_logs && !request.is_listing_only) {
-    record_.first_log_version = 0;  // Later cuts need only a new index.
-  }
+  // Once missing logs are accepted, later cuts need only a new index.
+  record_.first_log_version = request.accepts_missing_logs && !request.is_listing_only
+                                  ? 0
+                                  : get_first_log_version(record_, cluster_.find_job_location(record_.request->name));
   const FileVersion own_version = request.own_version;
   if (record_.source_undo_log_id != 0) {
     request.directories->job_id = record_.source_undo_log_id;

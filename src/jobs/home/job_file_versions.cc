@@ -63,9 +63,14 @@ void Job::handle_file_event(const wire::TaskEventT& event) {
     case wire::TaskEventKind::kFileUnlogged:
       record_.has_unlogged_files = true;
       break;
-    case wire::TaskEventKind::kFileLogged:
+    case wire::TaskEventKind::kFileLogged: {
+      const bool is_first = record_.first_log_version == 0;
       add_undo_log(record_, event.text);
+      if (is_first) {
+        record_location().detach();
+      }
       break;
+    }
     case wire::TaskEventKind::kCodeLoaded:
       add_loaded_file(record_, event.text);
       break;

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "jobs/home/job.h"
 #include "jobs/record/job_record.h"
+#include "jobs/record/observed_files.h"
 #include "jobs/retry.h"
 
 namespace floe {
@@ -42,7 +43,8 @@ wire::RecordJobLocationRequestT Job::make_location_request(NodeId home) {
           .idle_hosts = idle_hosts,
           .group = record_.request->group,
           .rollback_version = record_.rollback_version,
-          .standby = standby_.get_recordable_host()};
+          .standby = standby_.get_recordable_host(),
+          .first_log_version = get_first_log_version(record_, location)};
 }
 
 Future<> Job::try_record_location() {
@@ -60,6 +62,7 @@ Future<> Job::try_record_location() {
     const bool is_recorded = location != nullptr && location->job_id == record_.id &&
                              location->hosts == request.hosts && location->idle_hosts == request.idle_hosts &&
                              location->standby == request.standby &&
+                             location->first_log_version == request.first_log_version &&
                              (!request.hosts.empty() || !request.is_changed || location->change_epoch >= epoch);
     if (request.standby != NodeId::kNone) {
       const bool has_copy = co_await standby_.wait_for_copy();

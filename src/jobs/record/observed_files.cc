@@ -72,6 +72,13 @@ void add_undo_log(wire::JobRecordT& record, std::string_view text) {
   }
 }
 
+// A job that is restored from a backup keeps its id, but not its logs.
+uint64_t get_first_log_version(const wire::JobRecordT& record, const wire::JobLocationT* location) {
+  const bool may_follow_cut = record.first_log_version == 0 && record.must_roll_back_files && location != nullptr &&
+                              location->job_id == record.id && record.request->undo_log_id == 0;
+  return may_follow_cut ? location->first_log_version : record.first_log_version;
+}
+
 std::unique_ptr<wire::JobDirectoriesT> make_job_directories(const wire::JobRecordT& record) {
   const UndoLogLocation location =
       make_undo_log_location(get_undo_log_id(record), record.request->working_directory, record.request->environment);

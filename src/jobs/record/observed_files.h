@@ -23,6 +23,8 @@ std::string find_changed_loaded_file(const wire::JobRecordT& record, const std::
 inline bool may_have_undo_logs(const wire::JobRecordT& record) { return record.has_files || record.is_restored; }
 /// `text` is that of a FileEventKind::kLogged event.
 void add_undo_log(wire::JobRecordT& record, std::string_view text);
+/// Returns that of `record`, or until the rollback of its files that of the job's `location`, which may be null.
+uint64_t get_first_log_version(const wire::JobRecordT& record, const wire::JobLocationT* location);
 std::unique_ptr<wire::JobDirectoriesT> make_job_directories(const wire::JobRecordT& record);
 /// Call it when the job stops at yields, once `record.tasks` have their positions.
 void add_yielded_steps(wire::JobRecordT& record);
