@@ -20,7 +20,7 @@ where the file system can, and otherwise copies the replaced ranges. If it fails
 | Option | Why not |
 |---|---|
 | A marker for each cut, from the job's home | It adds a call to a file server to every cut, and gives jobs without files a directory. Those whose working directory is read-only or not shared would pause after every restore. |
-| A flag in the cluster record | The first write of each version would wait for a commit. |
+| A flag in the cluster record | The first write of each version would wait for a commit. Only [the first log](bugs/W900-lost-index-before-first-change.md) is recorded there, with no wait. |
 | An index inside the log directory | One `rm -r` deletes both, and a job that had written nothing before the cut would show no loss. |
 | **An index beside it, written by whoever creates a log** | Chosen. It costs two more syncs for each process and cut. |
 

@@ -14,7 +14,7 @@ once.
 
 A process whose open log is deleted copies it back before its next change, which costs one `statx` for each change. No other lost log can be recovered, and nothing records what a release without logs has changed, so those pauses remain.
 
-**Limit.** If the job had changed no file before the cut, and the log directory and the index are both lost, nothing shows that there were logs.
+[W900](W900-lost-index-before-first-change.md) added the cuts that precede the job's first change.
 
 **Test.** `test_job_that_a_release_without_undo_logs_has_run_past_its_cut_is_paused` in tests/test_stored_formats.py.
 `test_task_recreates_its_deleted_log_at_its_next_change`, the first five, and the test of random programs, in tests/bindings/test_undo_log_faults.py.

@@ -364,9 +364,7 @@ def test_job_waits_for_a_late_undo_directory_if_the_cut_precedes_the_first_chang
     assert_exact(machine, machine.wait_for_rollback(), {"log": "1\n"})
 
 
-@pytest.mark.xfail(reason="L901: an ended job's files are examined only during the restore", raises=AssertionError,
-                   strict=True)
-def test_files_of_an_ended_job_are_restored_or_named_if_they_are_mounted_after_the_restore(machine):
+def test_files_of_an_ended_job_are_restored_if_they_are_mounted_after_the_restore(machine):
     machine.mount_disk(machine.working_directory)
     machine.power_on()
     machine.start_job()
@@ -387,4 +385,5 @@ def test_files_of_an_ended_job_are_restored_or_named_if_they_are_mounted_after_t
     machine.unmount_disk(machine.working_directory)
     machine.power_on()
     machine.mount_disk(machine.working_directory)
-    assert machine.read_files() == {"result": "1\n"} or machine.get_job()["untruncated_files"]
+    wait_until(lambda: machine.read_files() == {"result": "1\n"}, "the file is that of the last cut")
+    assert machine.get_job()["untruncated_files"] == []

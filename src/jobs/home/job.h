@@ -398,6 +398,8 @@ class Job : public AsyncScope {
   Future<wire::RollBackFilesReplyT> apply_undo_logs(std::vector<NodeId> hosts, wire::RollBackFilesRequestT request);
   /// For a job that has ended: undoes the rollback to an earlier cut. Never fails.
   Future<> roll_back_final_files();
+  /// Repeats that once the index of the undo logs is mounted. Polls while an earlier cut of the job is retained.
+  Future<> wait_for_final_logs();
 
   // job_saves.cc: MPI jobs.
   /// The version of a cut or a rollback at this time.

@@ -18,6 +18,9 @@ namespace {
 
 /// How long a restore waits for the files of a job that has ended.
 constexpr Duration kFinalRollbackTimeout = 30s;
+/// The interval between the checks for the absent logs of such a job doubles from the first of these to the second.
+constexpr Duration kMinLogPollInterval = 250ms;
+constexpr Duration kMaxLogPollInterval = 30s;
 
 /// The version of a rollback among the logs of a backup's source. It follows all of theirs, and identifies the restore.
 FileVersion make_source_rollback_version(const wire::JobRecordT& record) {
@@ -205,12 +208,18 @@ Future<> Job::roll_back_final_files() {
   // An earlier release has given a final version only to a job of steps that was done.
   if (record_.has_final_file_version || (record_.state == wire::JobState::kDone && !record_.saves)) {
     wire::RollBackFilesRequestT request = make_rollback_request();
-    if (!has_earlier_cut || !is_abandoned) {
-      request.first_log_version = 0;  // The index may have expired, or may be mounted only after a power-on.
+    if (!has_earlier_cut) {
+      request.first_log_version = 0;  // The index may have expired.
     }
     const Duration timeout = is_abandoned ? kFinalRollbackTimeout : kFileMeasurementTimeout;
-    const Result<wire::RollBackFilesReplyT> reply =
-        co_await with_timeout(clock_, roll_back_files(list_file_hosts(), std::move(request)), timeout).as_result();
+    Result<wire::RollBackFilesReplyT> reply =
+        co_await with_timeout(clock_, roll_back_files(list_file_hosts(), request), timeout).as_result();
+    // The index may be mounted only after a power-on, which is no reason to name the files.
+    if (reply && !reply->missing_log_reason.empty() && !is_abandoned && request.first_log_version != 0) {
+      request.first_log_version = 0;
+      reply = co_await with_timeout(clock_, roll_back_files(list_file_hosts(), request), timeout).as_result();
+      wait_for_final_logs().detach();
+    }
     failure = reply ? reply->missing_log_reason : reply.error().message;
     // The next cut gets a version past these logs, so that its restore leaves the user's later changes alone.
     record_.has_final_file_version &= !reply || reply->shared_paths.empty();
@@ -220,6 +229,20 @@ Future<> Job::roll_back_final_files() {
     add_named_files(record_.damaged_files, {record_.request->working_directory + "/"});
   }
   co_return Ok{};
+}
+
+Future<> Job::wait_for_final_logs() {
+  for (Duration interval = kMinLogPollInterval;; interval = std::min(2 * interval, kMaxLogPollInterval)) {
+    co_await sleep_for(clock_, interval);
+    const Result<> check =
+        co_await with_timeout(clock_, check_undo_logs(list_file_hosts().front()), kFinalRollbackTimeout).as_result();
+    if (cluster_.find_oldest_file_version(record_.id) >= record_.file_version) {
+      co_return Ok{};
+    }
+    if (check) {
+      co_return co_await roll_back_final_files();
+    }
+  }
 }
 
 }  // namespace floe
