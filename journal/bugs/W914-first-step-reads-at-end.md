@@ -20,3 +20,4 @@ appended, that write also gets the file copied and named. libgfortran counts its
 **Cost.** One more redirected function, and one observed call for each such descriptor.
 
 **Tests.** `test_first_step_reads_the_only_earlier_record`, `test_each_step_in_its_own_process_reads_the_earlier_records` (C, C++ and Fortran) and their neighbors in tests/bindings/test_continued_files.py.
+`test_first_step_sees_the_end_of_a_file_that_it_could_read` is an expected failure for the first limit.

@@ -1,5 +1,6 @@
 """A file that a new process continues behaves as it would in a single process."""
 
+import gzip
 from pathlib import Path
 
 import numpy as np
@@ -86,6 +87,45 @@ def test_each_step_in_its_own_process_reads_the_earlier_records(installation, cl
         records = np.fromfile(tmp_path / way, np.int32)
         assert (records[1::3] if way == "sequential" else records).tolist() == [1, 2, 4, 8], way
         assert cluster.get_job(way)["untruncated_files"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W914: a step that reads needs the start's position")
+def test_first_step_sees_the_end_of_a_file_that_it_could_read(cluster, jobs):
+    step_count = run_in_two_processes(cluster, jobs, OPEN_FOR_UPDATE, "log.write(b'%8d' % log.tell()); log.flush()")
+    assert list(map(int, (jobs.directory / "log").read_bytes().split())) == list(range(0, 8 * step_count, 8))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1063: the node does not compare compressed records")
+def test_start_that_compresses_its_history_again_repeats_no_record(cluster, jobs):
+    setup = """
+        import gzip
+        count, log = client.open_array("count", 1, "int64"), gzip.open("log", "wt")
+        log.writelines(f"{index}\\n" for index in range(count[0]))
+    """
+    step_count = run_in_two_processes(cluster, jobs, setup, "print(task.step_index, file=log); count[0] += 1")
+    assert list(map(int, gzip.open(jobs.directory / "log").read().split())) == list(range(step_count))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1064: libgfortran ends the record at each exit")
+def test_new_process_continues_the_line_of_nonadvancing_output(installation, cluster, tmp_path):
+    (tmp_path / "line.f90").write_text(f"""
+        use floe
+        type(floe_client) :: client
+        open (10, file='{tmp_path}/log')
+        call floe_connect(client)
+        call floe_run_task(client, run_step)
+        contains
+        integer function run_step(task)
+          type(floe_task), intent(in) :: task
+          write (10, '(i1)', advance='no') task%step_index
+          run_step = merge(floe_step_done, floe_step_next, task%step_index == 2)
+        end function
+        end
+    """)
+    program = installation.compile_program(tmp_path / "line.f90", "-ffree-line-length-none")
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--replace-processes", "--", program)
+    assert (tmp_path / "log").read_text() == "012\n"
 
 
 def test_close_releases_the_lock_of_a_continued_file(cluster, jobs):
