@@ -46,10 +46,10 @@ lowering dirty limits during a checkpoint, so the gain of these changes alone is
 |---|---|---|
 | `paging.py --cases checkpoints`, three pairs: the loss in a first; a later checkpoint, s | 0.69, 1.17, 3.75; 0.73, 0.63, 1.51 | 0.72, 0.71, 1.90; 0.88, 0.67, 1.59 |
 | Their durations, s | 1.8, 2.1, 4.9; 1.3, 1.2, 2.7 | 0.9, 0.9, 2.1; 1.0, 0.8, 1.8 |
-| `ocean_checkpoint.py`, the losses, s; one earlier run timed out | 2.2 to 7.6 | 0.0 to 4.3 |
 | Change 3 alone: reading back in `freeze_cpu.py --dirty 3072`, core seconds a GB | 5.28, 5.02, 5.84 | 4.43, 3.55, 3.51 |
 
 So with idle cores a later checkpoint costs `paging.py` 5 to 20% more, and its loss over the duration rises from 0.55 to 0.85, mostly because the checkpoint is shorter.
+`ocean_checkpoint.py` gave no usable figure: at load averages of 80 to 170 its undisturbed step varied from 0.8 to 4.9 s, and its losses from -10 to 94 s.
 Incompressible pages take the earlier path, since recent stripes have then not compressed.
 
 ## What failed, or was not built
