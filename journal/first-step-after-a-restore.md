@@ -39,9 +39,7 @@ tasks' voluntary context switches. Two runs of each build, alternating, while ot
 Without the change, the two `WriteAhead.PreloadedPages*` tests count 5,357 write faults and 5,100 read faults for 16,384 pages. Their
 bounds are 1,024 and 256.
 
-## Open
+## What followed
 
-- The 2 TB run was not repeated, and no run with several nodes was timed.
-- A node that does not preload (`should_preload_pages`), and a moved task's pages, still learn their links one short stream at a time.
-- The step after the restore still has about 480,000 kernel faults, most of which never reach the node. That during a checkpoint has about
-  400,000. Their cause was not examined.
+That change held for the 720 columns that it was tested with, and failed from 810 to 1,260: a step begins with the ghost exchange, whose faults
+are 2 or 3 pages apart and form no stream. [Chunk mapping](chunk-mapping.md) has replaced it.
