@@ -41,7 +41,7 @@ Of the 47 ways to write a file in tests/bindings/test_file_writers.py, none paus
 These pause only when a **checkpoint** is restored, and come through a freeze or a move:
 
 - An open file of `tarfile`, `wave`, CFITSIO, Parquet, libc++ or another unknown library, and a binary C stream or a descriptor in a program that links an unknown library, until its executable has written the file in two steps.
-- C++ streams, NetCDF and HDF5 beside a thread that is busy, or that can wake by itself outside Python. PyTables and Zarr beside any thread.
+- C++ streams, NetCDF and HDF5 beside a thread that is busy, or that can wake by itself outside Python. Python's compressors, PyTables and Zarr beside any thread.
 - SQLite with a write transaction that spans steps.
 - A file that a child holds, other than `tee` and the plain compressed pipeline.
 

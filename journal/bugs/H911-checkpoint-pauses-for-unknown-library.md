@@ -9,17 +9,18 @@ such as libpng, Python's compressors beside a thread, and a `Pickler`. The C and
 
 **Fix.** If an unknown library is loaded, libfloe redirects the imports of `write`, `fwrite`, `fprintf`, `ostream::write` and their relatives. A flush is presumed once the executable has written to the file in two steps,
 with no unknown library on its stack, and no such library has written to it. A function that is missing from the list gives no evidence, and so at worst the pause.
-In Python, other threads wait at their next access to a compressor while its member ends.
+A program that imports a known streaming encoder gets no such presumption: an independent tester (a model) lost records in zstd and OpenSSL without that rule.
 
 | Option | Why not |
 |---|---|
 | Presume every flush | The pause would become a silent loss for a library that does buffer. |
 | Count only the libraries that have opened or written the file | libjpeg and libxml2 take an open stream, and write nothing until their buffer is full. |
+| Block Python's other threads while a compressor's member ends | Built, and undone. That tester showed that a thread's next flush began a member before the cut, which corrupted the restored file, and that a writer thread's queue was lost. |
 | Accept one step | That step may have written only the header. |
 | Examine the stack at the system call | libfloe's own `fflush` makes it. |
 
-**What is left.** The job still pauses if the process has written the file in fewer than two steps, or only from a shared library of its own. A library that encodes records and returns them to the program counts as the program's own buffer,
-unless the file has a known signature.
+**What is left.** The job still pauses for a Python compressor beside a thread, or if the process has written the file in fewer than two steps, or only from a shared library of its own. A library that encodes records and returns them to the program counts as the program's own buffer,
+unless it is on that list or the file has a known signature.
 
 **Cost.** A table lookup for each such call, and two stack traces for each file. Programs without an unknown library pay nothing.
 

@@ -7,7 +7,7 @@ State: fixed
 **Cause.** There were two. The filter's `open` raced with the model's `floe_run_task`, and a late one counted as a step's, so the file was no stream. And a replacement on the same node got the file keys of its assignment,
 which precedes the old process's exit. It did not know of any write that came after the step's end, so it truncated that file without naming it, also if no filter was involved.
 
-**Fix.** Before it joins and before it exits, the model waits up to 2 s until its filters have read their input and sleep. The node then sees which files they keep open. A filter's first open of such a file
+**Fix.** Before it joins and before it exits, the model waits up to 2 s until its filters have read their input and sleep. The node then sees which files they keep open, and counts no file of a filter that is busy. A filter's first open of such a file
 continues it, however late. The host adds the keys of a retired process to those of its replacement.
 
 **Rejected.** Counting every first open by an older process as the start's would append each line of `model | while read l; do echo "$l" > latest; done`, and each restart file of a pool's worker.

@@ -17,8 +17,6 @@ inline constexpr long kContinuationQueryLength = -2;
 inline constexpr long kResumptionNoticeLength = -3;
 /// The descriptor for which the query has returned an offset belongs to no Fortran unit, so the node may move it.
 inline constexpr long kPlainDescriptorNoticeLength = -4;
-/// A step has moved the descriptor to an absolute offset.
-inline constexpr long kSeekNoticeLength = -5;
 
 /// Returns the sixth argument that exempts a call. It depends on the first two, so that a value that stays in the
 /// register exempts no other call.

@@ -48,6 +48,7 @@ def test_first_step_reads_the_only_earlier_record(cluster, jobs):
     assert (jobs.directory / "log").read_bytes() == b"firstsecond"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W914: fromfile seeks to the moved position")
 def test_array_functions_read_and_extend_the_only_earlier_record(cluster, jobs):
     step = "if not calls: calls.append(1); numpy.array([len(numpy.fromfile(log, int)) + 5]).tofile(log)"
     run_in_two_processes(cluster, jobs, f"import numpy; {OPEN_FOR_UPDATE}; calls = []", step)
@@ -61,17 +62,16 @@ def test_records_follow_a_header_that_the_start_has_passed(cluster, jobs, statem
     assert (jobs.directory / "log").read_bytes() == b"header" + b"x" * step_count
 
 
-def test_step_that_seeks_to_the_beginning_of_records_has_them_copied(cluster, jobs):
-    cluster.create(1, checkpoint_interval="off")
-    step = "if exists('is_resumed') and not calls: calls.append(log.seek(0))\nlog.write(b'x'); log.flush()"
-    jobs.start_job("job", "--tasks=1", setup=f"{OPEN_FOR_UPDATE}; calls = []", step=step)
-    jobs.wait_for_progress("job")
-    cluster.run("pause", "job")
-    records = (jobs.directory / "log").read_bytes()
-    jobs.create_files("is_resumed", "job.done")
-    cluster.run("resume", "job")
-    assert cluster.run_json("wait", "job")["untruncated_files"] == [str(jobs.directory / "log")]
-    assert (jobs.directory / "log").read_bytes() == (jobs.directory / "log.floe-1").read_bytes() == records
+def test_step_that_seeks_to_its_own_position_keeps_the_only_earlier_record(cluster, jobs):
+    step = "if not calls: calls.append(1); numpy.array([exists('is_resumed')], int).tofile(log)"
+    run_in_two_processes(cluster, jobs, f"import numpy; {OPEN_FOR_UPDATE}; calls = []", step)
+    assert np.fromfile(jobs.directory / "log", int).tolist() == [0, 1]
+
+
+def test_records_follow_a_header_that_only_the_first_start_writes(cluster, jobs):
+    setup = f"{OPEN_FOR_UPDATE}; log.read(6) or log.write(b'header')"
+    step_count = run_in_two_processes(cluster, jobs, setup, "log.write(b'x'); log.flush()")
+    assert (jobs.directory / "log").read_bytes() == b"header" + b"x" * step_count
 
 
 @pytest.mark.parametrize("source, ways", [

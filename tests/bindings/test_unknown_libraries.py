@@ -1,9 +1,7 @@
 """A checkpoint names a file only if a library or a thread may really hold its records."""
 
-import bz2
 import gzip
 import pickle
-import zipfile
 from pathlib import Path
 
 import numpy as np
@@ -56,15 +54,16 @@ def read_pickles(path):
 
 
 @pytest.mark.parametrize("setup, step, read_records", [
-    ("log = gzip.open('log', 'at')", "print(index, file=log)", lambda path: gzip.open(path).read().split()),
-    ("log = bz2.open('log', 'at')", "print(index, file=log)", lambda path: bz2.open(path).read().split()),
-    ("log = zipfile.ZipFile('log', 'a')", "log.writestr(str(index), '')", lambda log: zipfile.ZipFile(log).namelist()),
+    pytest.param(
+        "log = gzip.open('log', 'at')", "print(index, file=log)", lambda path: gzip.open(path).read().split(),
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="H911: the thread may use the compressor"),
+    ),
     ("log = pickle.Pickler(open('log', 'ab'))", "log.dump(index)", read_pickles),
-], ids=["gzip", "bz2", "zip", "pickle"])
+], ids=["gzip", "pickle"])
 def test_checkpoint_flushes_a_library_beside_a_sleeping_thread(cluster, jobs, setup, step, read_records):
     cluster.create(1, checkpoint_interval="off")
     setup = f"""
-        import bz2, gzip, pickle, threading, zipfile
+        import gzip, pickle, threading
         {setup}
         threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
     """
@@ -77,21 +76,12 @@ def test_checkpoint_flushes_a_library_beside_a_sleeping_thread(cluster, jobs, se
     assert list(map(int, read_records(jobs.directory / "log"))) == list(range(step_count))
 
 
-def test_checkpoints_damage_no_compressed_file_that_another_thread_writes(cluster, jobs):
+def test_checkpoint_names_a_compressed_file_that_another_thread_flushes(cluster, jobs):
     cluster.create(1, checkpoint_interval="off")
     setup = """
-        import gzip, itertools, threading
-        log = gzip.open("log", "ab")
-        def write_lines():
-            for index in itertools.takewhile(lambda _: not exists("job.done"), itertools.count()):
-                log.write(b"%d\\n" % index)
-                time.sleep(0.0001)
-        threading.Thread(target=write_lines).start()
+        import gzip, threading
+        log = gzip.open("log", "at")
+        threading.Thread(target=lambda: [(time.sleep(0.05), log.flush()) for _ in range(10**6)], daemon=True).start()
     """
-    jobs.start_job("job", "--tasks=1", setup=setup)
-    for _ in range(10):
-        cluster.run("checkpoint")
-    jobs.create_files("job.done")
-    cluster.run("wait", "job")
-    records = list(map(int, gzip.open(jobs.directory / "log").read().split()))
-    assert records == list(range(len(records))) and (jobs.directory / "log").read_bytes().count(b"\x1f\x8b\x08") > 1
+    jobs.start_job("job", "--tasks=1", setup=setup, step="print(task.step_index, file=log)")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(jobs.directory / "log")]

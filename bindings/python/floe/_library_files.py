@@ -1,6 +1,5 @@
 """Flushes the files for which a Python library may hold records, and tells libfloe which files are flushed."""
 
-import contextlib
 import ctypes
 import functools
 import gc
@@ -10,10 +9,9 @@ import struct
 import sys
 import sysconfig
 import threading
-import time
 import types
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any, Optional
 
 from floe._file_buffers import FileBuffers
@@ -27,8 +25,6 @@ _UNBUFFERED_MODULES = frozenset(
 )
 _STILL_BUFFERED = -1
 _MAX_RAW_PATH_COUNT = 4096
-# How long another thread may take to return from a method of a compressor.
-_EXCLUSION_TIMEOUT_SECONDS = 1.0
 # Without a name or a time.
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 
@@ -127,53 +123,6 @@ _FINISHERS: dict[tuple[str, str], Callable[[Any], bool]] = {
 }
 
 
-@contextlib.contextmanager
-def _block_other_threads(holder: Any) -> Iterator[list[int]]:
-    """Makes other threads wait at their next access to an attribute of `holder`. Yields a list of those that do."""
-    holder_type, owner_id = type(holder), threading.get_ident()
-    released = threading.Event()
-    blocked_ids: list[int] = []
-
-    def get_attribute(item: Any, name: str) -> Any:
-        if threading.get_ident() != owner_id:
-            blocked_ids.append(threading.get_ident())
-            released.wait()
-        return object.__getattribute__(item, name)
-
-    namespace = {"__slots__": (), "__module__": holder_type.__module__, "__getattribute__": get_attribute}
-    holder.__class__ = type(holder_type.__name__, (holder_type,), namespace)
-    try:
-        yield blocked_ids
-    finally:
-        holder.__class__ = holder_type
-        released.set()
-
-
-def _is_used_by_other_thread(holder: Any) -> bool:
-    """Whether one runs code of the module of `holder`. Reading a frame's variables to compare them would alter it."""
-    for thread_id, top_frame in sys._current_frames().items():
-        frame: Optional[types.FrameType] = top_frame
-        while frame is not None and thread_id != threading.get_ident():
-            if frame.f_globals.get("__name__") == type(holder).__module__:
-                return True
-            frame = frame.f_back
-    return False
-
-
-def _finish_holder(holder: Any, finish: Callable[[Any], bool]) -> bool:
-    """A compressor has no lock. A thread that has begun to wait for it may have taken text from the wrapper above."""
-    deadline = time.monotonic() + _EXCLUSION_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        with _block_other_threads(holder) as blocked_ids:
-            if not _is_used_by_other_thread(holder):
-                if not (_flush_holders([holder], True) and finish(holder)):
-                    return False
-                if not blocked_ids:
-                    return True
-        time.sleep(0.001)
-    return False
-
-
 def _flush_holders(files: list[Any], is_for_cut: bool) -> bool:
     """Flushes the objects above `files`, the outermost first. Returns False if one has an unknown class."""
     for holder in _list_holders(files):
@@ -183,7 +132,9 @@ def _flush_holders(files: list[Any], is_for_cut: bool) -> bool:
             holder.flush()
             continue
         finish = _FINISHERS.get((type(holder).__module__, type(holder).__name__))
-        if not (finish and is_for_cut and _finish_holder(holder, finish)):
+        if not (finish and is_for_cut and threading.active_count() == 1 and _flush_holders([holder], True)):
+            return False
+        if not finish(holder):
             return False
     return True
 

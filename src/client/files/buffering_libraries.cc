@@ -68,6 +68,10 @@ bool is_symbol_imported_by_unknown_library(std::string_view name) {
   });
 }
 
+bool is_symbol_imported_by_program(std::string_view name) {
+  return list_loaded_objects().front().names.find(name) != std::string_view::npos;
+}
+
 bool has_unknown_library() { return is_symbol_imported_by_unknown_library(""); }
 
 bool has_unknown_stream_runtime() { return is_symbol_imported("libc++.so", "/libc++"); }

@@ -13,6 +13,7 @@ bool is_program_object(std::string_view symbol_names);
 bool is_unknown_object(std::string_view symbol_names);
 
 bool has_unknown_library();
+bool is_symbol_imported_by_program(std::string_view name);
 bool is_symbol_imported_by_unknown_library(std::string_view name);
 
 /// Whether the program uses the C++ streams of libc++, which buffer text above a C stream.

@@ -1,10 +1,8 @@
 #include "client/files/continued_files.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <atomic>
-#include <cerrno>
 #include <map>
 
 #include "client/files/fortran_units.h"
@@ -14,40 +12,57 @@
 namespace floe {
 namespace {
 
-using SeekFlags = std::map<int, std::atomic<bool>>;
+struct MovedDescriptor {
+  off_t previous_offset = 0;
+  off_t offset = 0;
+  /// The program has neither read nor sought since.
+  std::atomic<bool> is_unused = true;
+};
+using MovedDescriptors = std::map<int, MovedDescriptor>;
 
-/// By each descriptor that the node may still move at its first write: whether its first seek has been reported.
-std::atomic<SeekFlags*> seek_flags = nullptr;
+std::atomic<MovedDescriptors*> moved_descriptors = nullptr;
+
+/// Returns null unless this is the first read or seek of a moved descriptor.
+const MovedDescriptor* take_moved_descriptor(int descriptor) {
+  MovedDescriptors* const descriptors = moved_descriptors;
+  if (descriptors == nullptr) {
+    return nullptr;
+  }
+  const auto found = descriptors->find(descriptor);
+  return found != descriptors->end() && found->second.is_unused.exchange(false) ? &found->second : nullptr;
+}
 
 }  // namespace
 
 void seek_continued_files() {
-  auto* const flags = new SeekFlags();  // Never destroyed: another thread or an exit handler may seek.
+  auto* const descriptors = new MovedDescriptors();  // Never destroyed: another thread or an exit handler may read.
   for (const auto& [path, file] : list_regular_files("/proc/self")) {
     for (const int descriptor : file.descriptors) {
-      const long offset = ::syscall(SYS_ftruncate, descriptor, ipc::kContinuationQueryLength);
-      if (offset > 0 && seek_fortran_unit(descriptor, offset)) {
+      const off_t previous_offset = ::lseek(descriptor, 0, SEEK_CUR);
+      const long unit_offset = ::syscall(SYS_ftruncate, descriptor, ipc::kContinuationQueryLength);
+      if (unit_offset > 0 && seek_fortran_unit(descriptor, unit_offset)) {
         continue;
       }
-      if (offset > 0) {
+      if (unit_offset > 0) {
         ::syscall(SYS_ftruncate, descriptor, ipc::kPlainDescriptorNoticeLength);
       }
-      if ((::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_RDWR) {
-        flags->try_emplace(descriptor, false);
+      if (const off_t offset = ::lseek(descriptor, 0, SEEK_CUR); offset != previous_offset) {
+        MovedDescriptor& moved = (*descriptors)[descriptor];
+        moved.previous_offset = previous_offset;
+        moved.offset = offset;
       }
     }
   }
-  seek_flags = flags;
+  moved_descriptors = descriptors;
   redirect_fortran_reads();
 }
 
-void report_first_seek(int descriptor) {
-  if (SeekFlags* const flags = seek_flags) {
-    if (const auto found = flags->find(descriptor); found != flags->end() && !found->second.exchange(true)) {
-      const int saved_errno = errno;
-      ::syscall(SYS_ftruncate, descriptor, ipc::kSeekNoticeLength);
-      errno = saved_errno;
-    }
+void note_absolute_seek(int descriptor) { take_moved_descriptor(descriptor); }
+
+void restore_read_position(int descriptor) {
+  if (const MovedDescriptor* const moved = take_moved_descriptor(descriptor);
+      moved != nullptr && ::lseek(descriptor, 0, SEEK_CUR) == moved->offset) {
+    ::lseek(descriptor, moved->previous_offset, SEEK_SET);
   }
 }
 

@@ -127,8 +127,8 @@ long forward_creat(long path, long mode) {
 
 long forward_lseek(int descriptor, long offset, int origin) {
   const long result = run_library_call({SYS_lseek, {descriptor, offset, origin}});
-  if (origin == SEEK_SET && result >= 0) {
-    report_first_seek(descriptor);
+  if (origin != SEEK_CUR && result >= 0) {
+    note_absolute_seek(descriptor);
   }
   return result;
 }
@@ -320,6 +320,9 @@ long run_system_call(const SystemCall& call) {
     return run_signal_mask_call(call);
   }
   const int saved_errno = errno;
+  if (call.number == SYS_read || call.number == SYS_readv) {
+    restore_read_position(static_cast<int>(call.arguments[0]));
+  }
   long result = 0;
   do {
     result = is_intercepting ? dispatch_call(call) : enter_kernel(call);
@@ -327,6 +330,7 @@ long run_system_call(const SystemCall& call) {
   check_closing_write(call, result);
   if (call.number == SYS_openat) {
     reset_write_origin(static_cast<int>(result));
+    note_absolute_seek(static_cast<int>(result));  // The number may have been that of a moved descriptor.
   }
   errno = saved_errno;
   return result;

@@ -399,9 +399,7 @@ void FileCallHandler::apply_truncation(const RestartTracker::Outcome& outcome, O
 Result<CallResult> FileCallHandler::handle_resize(const FileCall& call, ObservedFile file) {
   if (call.size > INT64_MAX) {
     const auto length = static_cast<long>(call.size);
-    if (length == ipc::kSeekNoticeLength) {
-      restart_tracker_.note_seek(file);
-    } else if (length == ipc::kContinuationQueryLength || length == ipc::kPlainDescriptorNoticeLength) {
+    if (length == ipc::kContinuationQueryLength || length == ipc::kPlainDescriptorNoticeLength) {
       return CallResult{.value = restart_tracker_.position_stream(file, length == ipc::kPlainDescriptorNoticeLength)};
     }
     return CallResult();

@@ -184,6 +184,21 @@ bool is_compressor_output(const std::filesystem::path& link) {
   return std::ranges::count(kCompressors, name) > 0;
 }
 
+/// Whether the descriptor `link` belongs to a program without libfloe that is running or is inside an observed call. It
+/// may be about to close the file.
+bool is_held_by_busy_child(const std::filesystem::path& link) {
+  const std::filesystem::path directory = link.parent_path().parent_path();
+  std::error_code error;
+  std::string status;
+  std::string wait_channel;
+  std::getline(std::ifstream(directory / "stat"), status);
+  std::ifstream(directory / "wchan") >> wait_channel;
+  const bool is_asleep = status.find(") S ") != std::string::npos && wait_channel != "0" &&
+                         wait_channel.find("seccomp") == std::string::npos &&
+                         std::filesystem::is_regular_file(link, error);
+  return !is_asleep && !has_mapping(directory, "/libfloe");
+}
+
 /// Whether the thread has a second descriptor of its stdout or stderr.
 bool has_second_output_stream(pid_t thread_id) {
   const std::filesystem::path directory = fmt::format("/proc/{}/fd", thread_id);
@@ -282,7 +297,8 @@ OpenFiles FileObserver::list_open_files(const std::vector<std::string>& flushed_
       const std::string& name =
           known != state_->path_by_inode.end() && known->second.ends_with(path) ? known->second : path;
       state_->written_files->add_path(path, true);
-      if (state_->step_truncated_paths.erase(path) > 0) {
+      if (state_->step_truncated_paths.contains(path) && !is_held_by_busy_child(link)) {
+        state_->step_truncated_paths.erase(path);
         state_->events.push_back({FileEventKind::kContinuable, path});
         state_->has_events = true;
       }

@@ -222,7 +222,7 @@ void RestartTracker::note_write(const FileCall& call, const ObservedFile& file, 
   // No call shows the stores to a mapping.
   if (initial != initial_files_.end() && (state_.has_started || call.kind == FileCall::Kind::kMap)) {
     step_outputs_.report_extension(file.path);
-    streams_.note_step_write(call, file, offset, initial->second.is_truncated);
+    streams_.note_step_write(call, file, offset);
     if (initial->second.is_truncated && state_.has_started && offset >= file.size &&
         !std::exchange(initial->second.is_reported, true)) {
       state_.add_event(FileEventKind::kContinuable, file.path);

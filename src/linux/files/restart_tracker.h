@@ -46,7 +46,6 @@ class RestartTracker {
   uint64_t position_stream(const ObservedFile& file, bool is_plain_descriptor) {
     return streams_.position_stream(file, is_plain_descriptor);
   }
-  void note_seek(const ObservedFile& file) { streams_.note_seek(file); }
 
  private:
   /// A file that the task opened for writing before its first step.

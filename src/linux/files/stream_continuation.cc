@@ -23,7 +23,7 @@ std::string read_file_bytes(const std::string& path, uint64_t offset, uint64_t s
   return bytes ? *std::move(bytes) : "";
 }
 
-/// The file key which says that the start has not truncated the file, and that the steps' records begin at `offset`.
+/// The file key which says that the steps' records begin at `offset`.
 std::string make_offset_key(const std::string& path, uint64_t offset) {
   return fmt::format("offset {}:{}", offset, path);
 }
@@ -204,7 +204,9 @@ uint64_t StreamContinuation::position_stream(const ObservedFile& file, bool is_p
   if (stream.may_be_unit) {
     return stream.is_at_end ? std::max<off_t>(position, 0) : is_behind ? stream.earlier_size : 0;
   }
-  if (!stream.is_truncation_skipped && (::fcntl(stream.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDWR) {
+  // After a single step, a write at the old position may also be that of a step which rewrites the file.
+  if (!stream.is_truncation_skipped && has_file_key(observation_, kMultistepKeyPrefix + file.path) &&
+      (::fcntl(stream.descriptor.get(), F_GETFL) & O_ACCMODE) == O_RDWR) {
     return 0;
   }
   if (is_behind) {
@@ -213,15 +215,6 @@ uint64_t StreamContinuation::position_stream(const ObservedFile& file, bool is_p
   stream.is_positioned = is_behind;
   stream.descriptor.reset();
   return 0;
-}
-
-// After a single step, the file may hold a state that each step rewrites. After more, it holds records.
-void StreamContinuation::note_seek(const ObservedFile& file) {
-  if (const auto found = streams_.find(file.path);
-      found != streams_.end() && found->second.descriptor && !found->second.may_be_unit) {
-    found->second.is_positioned = !has_file_key(observation_, kMultistepKeyPrefix + file.path);
-    found->second.descriptor.reset();
-  }
 }
 
 bool StreamContinuation::is_positioned(const std::string& path) const {
@@ -248,8 +241,7 @@ std::optional<uint64_t> StreamContinuation::abandon_stream(const std::string& pa
              : std::nullopt;
 }
 
-void StreamContinuation::note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset,
-                                         bool is_truncated) {
+void StreamContinuation::note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset) {
   if (offset < file.size && call.size == kRecordMarkerSize && !call.offset &&
       has_mapping(fmt::format("/proc/{}", call.thread_id), "/libgfortran")) {
     return;
@@ -259,7 +251,7 @@ void StreamContinuation::note_step_write(const FileCall& call, const ObservedFil
   }
   if (reported_paths_.try_emplace(file.path, false).second) {
     state_.add_event(FileEventKind::kContinuable, kStreamKeyPrefix + file.path);
-    if (offset > 0 && !is_truncated && !was_stream(file.path)) {
+    if (offset > 0 && !was_stream(file.path)) {
       state_.add_event(FileEventKind::kContinuable, make_offset_key(file.path, offset));
     }
   }

@@ -38,18 +38,15 @@ class StreamContinuation {
   /// It may move the position of the caller's descriptor.
   Verdict handle_write(const FileCall& call, const ObservedFile& file);
   Verdict handle_resize(const FileCall& call, const ObservedFile& file);
-  /// Reports whether the file is a stream, for later processes. It is one that the start has opened, and has truncated
-  /// if `is_truncated`.
-  void note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset, bool is_truncated);
+  /// Reports whether the file is a stream, for later processes. It is one that the start has opened.
+  void note_step_write(const FileCall& call, const ObservedFile& file, uint64_t offset);
   void note_irregular_change(const std::string& path);
 
   /// Call it when the process is about to begin its steps. Moves its descriptor to the end of the file, so that a step
   /// sees that position and can seek elsewhere. Returns the offset to which it must move a Fortran unit itself, or 0.
-  /// A descriptor through which the step may read earlier records moves at its first write instead, unless `note_seek`
-  /// precedes that. With `is_plain_descriptor`, the process has found that the descriptor has no unit.
+  /// A descriptor through which the step may read earlier records moves at its first write instead, if several steps
+  /// have appended. With `is_plain_descriptor`, the process has found that the descriptor has no unit.
   uint64_t position_stream(const ObservedFile& file, bool is_plain_descriptor);
-  /// A step has moved the descriptor to an absolute offset.
-  void note_seek(const ObservedFile& file);
   /// Whether a write at offset 0 is known to follow a seek, with which the program means to rewrite the file.
   bool is_positioned(const std::string& path) const;
   /// Closes its copies of the descriptors that the task has closed, since each would keep the task's `flock`.
