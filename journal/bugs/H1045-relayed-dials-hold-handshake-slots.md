@@ -10,9 +10,14 @@ The drop of that rack took a stop of 77 s, during which the nodes logged 6,800 t
 Each such slot was overdue after 3 s, so the limit fell to 2, or 0.7 handshakes a second. These dials were the newest and on the control lane, so they preceded all others.
 The view change needs new links on the page and bulk lanes, which got a slot only once the relays' backoff had grown.
 
-The unit test reproduces the starvation with that message. That it accounts for the whole 77 s is inferred from the logs' timing.
-
 **Fix.** A dial returns its slot when the relay has answered, and takes a new one when the next node of the route has spoken.
+
+160 local nodes with floe-ocean in a network namespace, of which an idle rack of 20 is dropped by nftables just before an alarm. The builds alternated, on a busy machine.
+
+| Seconds | Before | After |
+|---|---|---|
+| The stop of the drop | 43.9, 0.4, 49.1 | 0.3, 0.5, 0.4 |
+| The alarm | 51.5, 6.6, 55.7 | 6.5, 7.3, 6.7 |
 
 **Rejected.** No relays for a peer that the leader reports as unreachable: the probes through other nodes, by which the leader learns otherwise, need them. A lower priority for relayed dials:
 they would still lower the limit, and a broken link would wait for its relay. Not pinging the dropped holders would save most of the 60,000 failed dials, but any other caller would starve the links again.
