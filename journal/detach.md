@@ -159,6 +159,34 @@ A reassignment changes the `change_epoch` of every home, so those travel as one 
 The old and the new runs were not alternated: one attempt with the old code had no result after 110 s, start-up included.
 1,000 simulated nodes now start on 100 Mbit/s links with no election.
 
+## 30 of 1,000 nodes in simulated time
+
+The workload is that of `bench/detach.py --controllers --leaving 30 --dirty 1500 --stored 256`, with links of 25 MB/s, disks of 3 MB/s and no staying clients.
+Computation takes no time there. At f4d6f811, 30 of 1,000 took 1.41 rooflines, 30 of 500 took 1.19, and 30 of 256 took 1.57. So most of the 2.9 to 4.9 on one machine is not the protocol's
+waiting, but the processor time of 1,000 nodes on 32 cores.
+
+**The replacement of the roots.** Each node that drains publishes a root. From eight roots on, the next view change replaced them by one, for which the leader called every unmarked node:
+985 closed their write gates, fetched the record from the leader and stored their manifests. That took 0.5 s of the leader's link, and 3,000 calls outside the tree. While a mains node is leaving, it is now
+left to the sweep that follows the migration, up to 48 roots. A drop in that time reads more roots. RESULT1000
+
+**The tail at 256 nodes.** The disks' limit is 3.1 s and the links' 2.4 s. The median flush ends after 3.7 s and the last after 4.7. A leaving writer is in no holder set, so the other writers do not see it as a competitor,
+and nothing makes them finish together. One with 21 MB left when the disks fall idle needs 0.85 s of its link. Giving such writers their overflow sets as evenly as the members get theirs
+gained nothing: 1.45 to 1.62 rooflines against 1.48 to 1.53, with three seeds each.
+
+## A detach after a power-on without two nodes
+
+Local nodes ran floe-ocean with a hundredth of the bytes and rates of the 2 TB run (2 GB in all), through an alarm, a power-on without two nodes, an alarm in the reload and a detach. Each row is one run on a busy machine.
+
+| Nodes; leaving | The detach began | Time, s | The leaving disk's bytes at its rate, s |
+|---|---|---|---|
+| 110; 10, with the leader | After the rebuild | 17.8 | 12 |
+| 33; 3 | During the rebuild | 51.5 | 45, or 15 without the cut that expired meanwhile |
+| 33; 3 | During the reload, so it waited 26 s for the first step | 58.0 | 33 |
+| 33; 3, simulated and without a job | During the rebuild | 21.2 | 19.9 |
+
+The sequence also passes with 330 simulated nodes and 890 tasks. If the hosts that stay have fewer cores than the job has tasks, some get a fourth task. Four tasks of the 2 TB job
+exceed the 7/8 of the default `memory` that may be dirty, so in the scaled run those hosts paged for good, and their writeback nearly stopped the rebuild.
+
 ## Open
 
 - 30 of 1,000 nodes take 2.9x the roofline or more, on one machine. In a profile the cores had no idle time for the first 1.5 s, and

@@ -43,6 +43,15 @@ bool can_replace_roots(const ClusterRecord& record, const std::set<NodeId>& node
           !are_roots_needed(record, nodes));
 }
 
+/// A replacement calls every unmarked node. The detach of a mains node would wait for that, so it is left to the sweep
+/// that follows its migration.
+bool is_replacement_due(const ClusterRecord& record) {
+  const bool is_mains_node_leaving = std::ranges::any_of(record.members, [](const auto& member) {
+    return member->state == wire::MemberState::kLeaving && !member->is_battery;
+  });
+  return record.published_roots.size() >= (is_mains_node_leaving ? kForcedReplacementRootCount : kUsualRootCount);
+}
+
 /// `root` may list pages of `stale_groups` that a rollback has discarded.
 Result<> add_root(ClusterRecord& record, const std::optional<wire::BlobT>& root, const std::set<NodeId>& nodes,
                   RootReplacement replacement, const std::set<std::string>& stale_groups) {
@@ -238,7 +247,7 @@ Future<> ManifestPublisher::publish_manifests(StopController::Permit permit, std
 Future<> ManifestPublisher::publish_root(StopController::Permit permit, std::vector<NodeId> nodes,
                                          RootReplacement replacement) {
   const NodeSet quiet_nodes = quiet_nodes_ = std::make_shared<std::set<NodeId>>(nodes.begin(), nodes.end());
-  if (context_.get_record().published_roots.size() >= kUsualRootCount) {
+  if (is_replacement_due(context_.get_record())) {
     const std::vector<NodeId> unmarked_nodes = list_unmarked_nodes(context_.get_record());
     std::set<NodeId> all_nodes = *quiet_nodes;
     all_nodes.insert(unmarked_nodes.begin(), unmarked_nodes.end());
