@@ -162,12 +162,20 @@ The old and the new runs were not alternated: one attempt with the old code had 
 ## 30 of 1,000 nodes in simulated time
 
 The workload is that of `bench/detach.py --controllers --leaving 30 --dirty 1500 --stored 256`, with links of 25 MB/s, disks of 3 MB/s and no staying clients.
-Computation takes no time there. At f4d6f811, 30 of 1,000 took 1.41 rooflines, 30 of 500 took 1.19, and 30 of 256 took 1.57. So most of the 2.9 to 4.9 on one machine is not the protocol's
-waiting, but the processor time of 1,000 nodes on 32 cores.
+Computation takes no time there. At f4d6f811, 30 of 1,000 took 1.41 rooflines, 30 of 500 took 1.19, and 30 of 256 took 1.57. So the ratio of real processes on one machine is mostly not the protocol's
+waiting. It is probably the processor time of 1,000 nodes on 32 cores.
 
 **The replacement of the roots.** Each node that drains publishes a root. From eight roots on, the next view change replaced them by one, for which the leader called every unmarked node:
 985 closed their write gates, fetched the record from the leader and stored their manifests. That took 0.5 s of the leader's link, and 3,000 calls outside the tree. While a mains node is leaving, it is now
-left to the sweep that follows the migration, up to 48 roots. A drop in that time reads more roots. RESULT1000
+left to the sweep that follows the migration, up to 48 roots. A drop in that time reads more roots.
+
+| 30 of 1,000 | Before | After |
+|---|---|---|
+| Simulated, one seed; the builds also differ by 25 minutes of other changes | 3.59 s, 1.45 rooflines | 3.15 s, 1.28 |
+| `bench/detach.py` on 32 cores that ran nothing else, alternately | 19.6, 18.8, 20.7 s | 19.8, 17.5, 22.1 s |
+
+So real processes gain nothing measurable, and take **8.4 to 10.5 rooflines**, where f58a96d took 2.9 to 4.9 on another machine. The load average was 165 to 740, and a staying client stalled for up to 4.8 s.
+Whether that is a regression or the machine is not known: f58a96d was not run beside it, and no profile was taken. The simulator has no staying clients, TLS or etcd, so those are where to look.
 
 **The tail at 256 nodes.** The disks' limit is 3.1 s and the links' 2.4 s. The median flush ends after 3.7 s and the last after 4.7. A leaving writer is in no holder set, so the other writers do not see it as a competitor,
 and nothing makes them finish together. One with 21 MB left when the disks fall idle needs 0.85 s of its link. Giving such writers their overflow sets as evenly as the members get theirs
@@ -189,7 +197,7 @@ exceed the 7/8 of the default `memory` that may be dirty, so in the scaled run t
 
 ## Open
 
-- 30 of 1,000 nodes take 2.9x the roofline or more, on one machine. In a profile the cores had no idle time for the first 1.5 s, and
+- 30 of 1,000 nodes take 2.9x the roofline or more, on one machine, and lately 8.4x or more. In an earlier profile the cores had no idle time for the first 1.5 s, and
   no function had 3% of the samples. The first etcd ensemble and the handover take about 3 s there, and the leader's own flush ends
   last, in one run by 1.9 s, for a reason that was not found. Separate machines were not measured.
 - At 256 nodes the last flushes can end 0.8 s after the rest. In the one run that was examined, both late nodes were of one holder set.

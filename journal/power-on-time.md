@@ -25,9 +25,11 @@ the disks that are known to be faulty too. An automatic rollback uses the same r
 member. At a power-on no voter has had a member since its start, so each promise says for how long, and the lease counts from the shortest of those times.
 That requires a majority of the controllers with their seals among the voters, and no node in `--without`: excluded nodes may have been a majority until a moment ago.
 
-| 33 local nodes, one run each on a busy machine | Before | After |
+| Seconds until `running`; the builds did not alternate | Before | After |
 |---|---|---|
-| From the formation until `running` | 28.5 s, with both lost disks in one set | 2.6 s, with them in different sets and the first poll skipped |
+| 330 simulated nodes with a small cut, which shows the lease alone | 42.0 | 36.5 |
+| 33 local nodes on a busy machine | 60.5, with both lost disks in one set | 39.9, with them in different sets |
+| 110 local nodes | | 37.3 |
 
 ## Not taken
 
