@@ -84,6 +84,7 @@ constexpr auto kScriptedProbes = std::to_array<std::string_view>({
     "store.damaged_batch_header",
     "store.deferred_read",
     "store.foreign_delay",
+    "store.lagging_holder",
     "store.slow_flush_sampled",
     "store.straggling_relay",
     "store.zero_stripe",
