@@ -74,6 +74,15 @@ def test_records_follow_a_header_that_only_the_first_start_writes(cluster, jobs)
     assert (jobs.directory / "log").read_bytes() == b"header" + b"x" * step_count
 
 
+def test_records_follow_a_header_that_a_cpp_stream_has_read(installation, cluster, tmp_path):
+    program = installation.compile_program(Path(__file__).parent / "file_writers" / "header_reader.cc")
+    cluster.create(1)
+    options = ["--name=job", "--tasks=1", "--replace-processes"]
+    installation.run_job(cluster.directory, *options, "--", program, tmp_path / "log")
+    assert (tmp_path / "log").read_text() == "header0123"
+    assert cluster.get_job("job")["untruncated_files"] == []
+
+
 @pytest.mark.parametrize("source, ways", [
     ("running_sum.cc", ["descriptor", "cloexec", "stream", "fstream"]),
     ("running_sum.f90", ["stream", "sequential"]),
@@ -178,6 +187,27 @@ def test_filter_that_opens_its_file_late_loses_no_line(installation, cluster, tm
 def test_filter_that_replaces_its_file_for_each_line_keeps_only_the_last(installation, cluster, tmp_path):
     script = '"$0" "$1" | while read -r line; do echo "$line" >"$2"; done'
     assert run_pipeline_with_replacements(installation, cluster, tmp_path, script) == ["2"]
+
+
+@pytest.mark.parametrize("script, statement", [
+    ('yes | "$0" "$1" "$2"', "global log; log = open(sys.argv[1], 'w'); print(index, file=log, flush=True)"),
+    ('"$0" "$1" | while read -r line; do exec >"$2"; echo "$line"; done', "print(index, flush=True)"),
+], ids=["model", "filter"])
+def test_pipe_reader_that_truncates_its_file_for_each_record_keeps_only_the_last(
+    installation, cluster, tmp_path, script, statement
+):
+    (tmp_path / "model.py").write_text(
+        "import floe, sys\n"
+        "def run_step(task):\n"
+        "    for index in [0, 1] if task.step_index == 0 else [2]:\n"
+        f"        {statement}\n"
+        "    return floe.Step.DONE if task.step_index == 1 else floe.Step.NEXT\n"
+        "floe.connect().run_task(run_step)\n"
+    )
+    command = ["bash", "-c", script, installation.python, tmp_path / "model.py", tmp_path / "log"]
+    cluster.create(1)
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--replace-processes", "--", *command)
+    assert (tmp_path / "log").read_text() == "2\n"
 
 
 def test_replacement_continues_a_file_whose_first_write_was_that_of_the_exit(installation, cluster, tmp_path):

@@ -8,12 +8,14 @@ import numpy as np
 import pytest
 
 DIRECTORY = Path(__file__).parent / "file_buffers"
+LIBPNG_FLAGS = ["-Wl,--no-as-needed", "-lpng", "-Wl,--as-needed"]
 
 
-def start_binary_writers(installation, cluster, directory, ways):
-    library = directory / "libbinary.so"
+def start_binary_writers(installation, cluster, directory, ways, library_name="libjpeg.so"):
+    """The default `library_name` is on libfloe's allow list of libraries that are no streaming encoders."""
+    library = directory / library_name
     installation.run("cc", "-shared", "-fPIC", "-o", library, DIRECTORY / "binary_buffer.c")
-    program = installation.compile_program(DIRECTORY / "binary_history.cc", library)
+    program = installation.compile_program(DIRECTORY / "binary_history.cc", library, *LIBPNG_FLAGS)
     cluster.create(1, checkpoint_interval="off")
     for way in ways:
         options = [f"--name={way}", "--tasks=1", "--background"]
@@ -45,6 +47,23 @@ def test_checkpoint_names_a_file_whose_records_pass_through_a_library(installati
 def test_checkpoint_does_not_name_a_file_that_only_one_step_has_written(installation, cluster, tmp_path):
     start_binary_writers(installation, cluster, tmp_path, ["once"])
     assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H911: any unlisted library may be a streaming encoder")
+def test_checkpoint_does_not_name_a_file_beside_an_unlisted_library(installation, cluster, tmp_path):
+    start_binary_writers(installation, cluster, tmp_path, ["stream"], library_name="libbinary.so")
+    assert cluster.run_json("checkpoint")["unsynced_files"] == []
+
+
+@pytest.mark.parametrize("flags", [
+    ["-DUSE_ZSTD", "-lzstd"], ["-DUSE_OPENSSL", "-lcrypto"], ["-lz", *LIBPNG_FLAGS]
+], ids=["zstd", "openssl", "zlib_beside_libpng"])
+def test_checkpoint_names_the_file_of_a_streaming_encoder(installation, cluster, tmp_path, flags):
+    program = installation.compile_program(DIRECTORY / "encoded_history.cc", *flags)
+    cluster.create(1, checkpoint_interval="off")
+    installation.run_job(cluster.directory, "--name=job", "--tasks=1", "--background", "--", program, tmp_path / "log")
+    cluster.wait_for_step("job", 6)
+    assert cluster.run_json("checkpoint")["unsynced_files"] == [str(tmp_path / "log")]
 
 
 def read_pickles(path):

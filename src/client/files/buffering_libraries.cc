@@ -17,6 +17,14 @@ constexpr auto kKnownLibraries = std::to_array<std::string_view>(
      "/libnetcdf", "/libhdf5",  "blas",      "lapack",       "/libfftw",     "/libmpi",   "/openmpi/", "/libopen-",
      "pmix",       "/libhwloc", "/hwloc/",   "/ucx/"});
 
+/// Prefixes of the file names of unknown libraries that return no partly encoded stream to their caller. Libraries with
+/// a streaming writer to memory, such as libxml2, libyaml and GLib, do not belong here.
+constexpr auto kNonEncodingLibraries = std::to_array<std::string_view>(
+    {"libpng",         "libjpeg.so",     "libturbojpeg.so", "libtiff.so",   "libgd.so",     "libcairo.so",
+     "libfreetype.so", "libplplot",      "libgsl.so",       "libarpack.so", "libsundials_", "libgmp.so",
+     "libmpfr.so",     "libudunits2.so", "libX11.so",       "libGL.so",     "libglfw.so",   "libncurses",
+     "libtinfo.so",    "libexpat.so",    "libpcre2-",       "libnuma.so"});
+
 struct LoadedObject {
   /// Empty for the program.
   std::string_view path;
@@ -68,8 +76,17 @@ bool is_symbol_imported_by_unknown_library(std::string_view name) {
   });
 }
 
-bool is_symbol_imported_by_program(std::string_view name) {
-  return list_loaded_objects().front().names.find(name) != std::string_view::npos;
+// zlib is a known library only for its `gzFile`. `deflate` returns its output to the caller.
+bool may_use_streaming_encoder() {
+  const std::vector<LoadedObject> objects = list_loaded_objects();
+  return std::ranges::any_of(objects, [&](const LoadedObject& object) {
+    if (object.path.empty()) {
+      return object.names.find("deflate") != object.names.npos;
+    }
+    const std::string_view name = object.path.substr(object.path.rfind('/') + 1);
+    return !is_known_library(object.path) && is_used_directly(object, objects) &&
+           std::ranges::none_of(kNonEncodingLibraries, [&](auto prefix) { return name.starts_with(prefix); });
+  });
 }
 
 bool has_unknown_library() { return is_symbol_imported_by_unknown_library(""); }

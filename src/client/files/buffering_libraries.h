@@ -13,8 +13,11 @@ bool is_program_object(std::string_view symbol_names);
 bool is_unknown_object(std::string_view symbol_names);
 
 bool has_unknown_library();
-bool is_symbol_imported_by_program(std::string_view name);
 bool is_symbol_imported_by_unknown_library(std::string_view name);
+
+/// Whether a library may hold records and return their encoded bytes to the program, which writes them itself. That is
+/// assumed of every unknown library that is not on an allow list.
+bool may_use_streaming_encoder();
 
 /// Whether the program uses the C++ streams of libc++, which buffer text above a C stream.
 bool has_unknown_stream_runtime();

@@ -36,6 +36,15 @@ class FileBufferLayout : std::basic_filebuf<Character> {
                : nullptr;
   }
 
+  /// Unlike `fflush`, `pubsync` leaves the descriptor after the bytes that were read ahead. The node could then not
+  /// tell that the stream is at the first record of a continued file.
+  static bool flush_buffer(std::basic_filebuf<Character>& buffer) {
+    if ((buffer.*&FileBufferLayout::gptr)() < (buffer.*&FileBufferLayout::egptr)()) {
+      buffer.pubseekpos(buffer.pubseekoff(0, std::ios::cur));
+    }
+    return buffer.pubsync() == 0;
+  }
+
   static uintptr_t get_object_address(uintptr_t stream_address) {
     const std::basic_filebuf<Character> model;
     return stream_address -
@@ -63,7 +72,8 @@ bool flush_owner(uintptr_t stream_address) {
   auto* const buffer = FileBufferLayout<char>::find_owner(stream_address);
   auto* const wide_buffer = FileBufferLayout<wchar_t>::find_owner(stream_address);
   try {
-    return buffer != nullptr ? buffer->pubsync() == 0 : wide_buffer != nullptr && wide_buffer->pubsync() == 0;
+    return buffer != nullptr ? FileBufferLayout<char>::flush_buffer(*buffer)
+                             : wide_buffer != nullptr && FileBufferLayout<wchar_t>::flush_buffer(*wide_buffer);
   } catch (const std::ios_base::failure&) {
     return false;  // Its locale cannot encode a character.
   }

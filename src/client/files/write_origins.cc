@@ -4,7 +4,6 @@
 #include <execinfo.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -86,14 +85,6 @@ void record_write(int descriptor, bool is_from_program) {
     ++origin->step_count;
     errno = saved_errno;
   }
-}
-
-/// Such a library holds records, and returns their encoded bytes to the program, which writes them itself.
-bool has_streaming_encoder() {
-  constexpr auto kSymbolParts = std::to_array<std::string_view>(
-      {"ZSTD_compressStream", "lzma_code", "BZ2_bzCompress", "LZ4F_compress", "BrotliEncoder", "aec_encode",
-       "EVP_EncryptUpdate", "EVP_CipherUpdate", "EVP_EncodeUpdate", "zng_deflate", "isal_deflate"});
-  return std::ranges::any_of(kSymbolParts, is_symbol_imported_by_program);
 }
 
 class FileBufferAccess : std::filebuf {
@@ -215,7 +206,7 @@ void reset_write_origin(int descriptor) {
 bool is_written_by_program(int descriptor) {
   const WriteOrigin* const origin = find_origin(descriptor);
   return origin != nullptr && origin->step_count >= kRequiredStepCount && !origin->has_library_write &&
-         origin->inode == read_regular_inode(descriptor) && !has_streaming_encoder();
+         origin->inode == read_regular_inode(descriptor) && !may_use_streaming_encoder();
 }
 
 }  // namespace floe

@@ -1,5 +1,6 @@
-// An unknown library (buffering_libraries.h) may hold records above any stream or descriptor. It holds none for a file
-// whose records the program writes itself, so libfloe observes which code passes bytes to the C and C++ libraries.
+// An unknown library (buffering_libraries.h) may hold records above any stream or descriptor. Unless it is an encoder,
+// it holds none for a file whose records the program writes itself, so libfloe observes which code passes bytes to the
+// C and C++ libraries.
 #pragma once
 
 namespace floe {
@@ -15,6 +16,7 @@ void reset_write_origin(int descriptor);
 
 /// Whether the program's own code has written to the file in two steps, and no unknown library has written to it or
 /// has called that code. A single step may have written only the header of a file that a library continues.
+/// False if the program may use a streaming encoder.
 bool is_written_by_program(int descriptor);
 
 }  // namespace floe

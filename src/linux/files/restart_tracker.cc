@@ -82,7 +82,8 @@ Result<> RestartTracker::keep_earlier_bytes(const ObservedFile& file, const Pres
 
 bool RestartTracker::is_late_filter_open(const FileCall& call, const ObservedFile& file) const {
   return was_continuable(file.path) && !initial_files_.contains(file.path) && !step_outputs_.has_changed(file.path) &&
-         is_output_filter(call.thread_id, state_.process_id);
+         is_output_filter(call.thread_id, state_.process_id) &&
+         !has_mapping(fmt::format("/proc/{}", call.thread_id), "/libfloe");
 }
 
 Result<FileDescriptor> RestartTracker::handle_open(const FileCall& call, const ObservedFile& file) {
@@ -135,6 +136,11 @@ Result<FileDescriptor> RestartTracker::handle_initial_open(const FileCall& call,
 // A step that opens its file once in each process looks like one that opens it once in the job.
 Result<> RestartTracker::handle_step_open(const FileCall& call, const ObservedFile& file) {
   const bool is_truncating = (call.flags & O_TRUNC) != 0;
+  // A filter that erases its own records keeps no stream, so its next process must truncate too.
+  if (is_truncating && file.size > 0 && step_outputs_.has_changed(file.path) &&
+      is_output_filter(call.thread_id, state_.process_id)) {
+    streams_.note_irregular_change(file.path);
+  }
   if (is_truncating || file.mode == 0) {
     FLOE_RETURN_IF_ERROR(handle_step_erasure(file, false));
     state_.add_created_file(file.path);
