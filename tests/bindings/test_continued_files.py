@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 OPEN_FOR_UPDATE = "log = open('log', 'r+b' if exists('log') else 'w+b')"
+REOPENING_PIPELINE = '"$0" "$1" | while read -r line; do exec >"$2"; echo "$line"; done'
 
 
 def run_in_two_processes(cluster, jobs, setup, step):
@@ -74,11 +75,17 @@ def test_records_follow_a_header_that_only_the_first_start_writes(cluster, jobs)
     assert (jobs.directory / "log").read_bytes() == b"header" + b"x" * step_count
 
 
-def test_records_follow_a_header_that_a_cpp_stream_has_read(installation, cluster, tmp_path):
+@pytest.mark.parametrize("arguments", [
+    [],
+    pytest.param(
+        ["thread"], marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1070: a thread may use it")
+    ),
+], ids=["alone", "thread"])
+def test_records_follow_a_header_that_a_cpp_stream_has_read(installation, cluster, tmp_path, arguments):
     program = installation.compile_program(Path(__file__).parent / "file_writers" / "header_reader.cc")
     cluster.create(1)
     options = ["--name=job", "--tasks=1", "--replace-processes"]
-    installation.run_job(cluster.directory, *options, "--", program, tmp_path / "log")
+    installation.run_job(cluster.directory, *options, "--", program, tmp_path / "log", *arguments)
     assert (tmp_path / "log").read_text() == "header0123"
     assert cluster.get_job("job")["untruncated_files"] == []
 
@@ -191,8 +198,12 @@ def test_filter_that_replaces_its_file_for_each_line_keeps_only_the_last(install
 
 @pytest.mark.parametrize("script, statement", [
     ('yes | "$0" "$1" "$2"', "global log; log = open(sys.argv[1], 'w'); print(index, file=log, flush=True)"),
-    ('"$0" "$1" | while read -r line; do exec >"$2"; echo "$line"; done', "print(index, flush=True)"),
-], ids=["model", "filter"])
+    (REOPENING_PIPELINE, "print(index, flush=True)"),
+    pytest.param(
+        REOPENING_PIPELINE, "if index > 0: print(index, flush=True)",
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1071: it resembles a late tee"),
+    ),
+], ids=["model", "filter", "filter_with_one_record"])
 def test_pipe_reader_that_truncates_its_file_for_each_record_keeps_only_the_last(
     installation, cluster, tmp_path, script, statement
 ):

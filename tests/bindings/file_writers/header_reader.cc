@@ -1,9 +1,12 @@
 // The first start writes a header to the file argv[1], and later starts read it. Each of four steps appends its index.
+// With a second argument, another thread sleeps.
 #include <floe/floe.h>
+#include <unistd.h>
 
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 namespace {
 
@@ -16,7 +19,10 @@ floe_step_result run_step(const floe_task* task, void* /*context*/) {
 
 }  // namespace
 
-int main(int /*argument_count*/, char** arguments) {
+int main(int argument_count, char** arguments) {
+  if (argument_count > 2) {
+    std::thread(sleep, 1000).detach();
+  }
   if (std::filesystem::exists(arguments[1])) {
     std::array<char, 6> header{};
     stream.open(arguments[1], std::ios::in | std::ios::out);
