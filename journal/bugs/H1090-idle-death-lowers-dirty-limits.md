@@ -10,10 +10,11 @@ returns to its last checkpoint. The tester also saw it with a death at the alarm
 which store the pages at twice the rate of one disk. Five leave three, which store them at the rate of one. So the limits halve once the node is unreachable, and fall below the working set.
 Writeback then protects the pages, and the step needs credit for each of them again. The alarm lowers the limits to 0 as its time passes, before the step has had that credit.
 
-**Options.**
+**Options.** Twelve simulated cases had disks of 16 or 256 MiB, 900 or 1,050 pages a task, and a death 3, 5 or 8 s before the alarm. Six of them interrupt the job, and the alarms take 14.8 to 23.5 s.
 
-- Count unreachable holders among the two losses. Five disks still store a quarter less than six, so this alone does not cover a working set of 85%. It also gives up the margin for two further losses.
-- Keep the limits until the node is dropped, and during a freeze bound them only by the remaining time. The dirty pages then exceed 36% of the deadline for some seconds.
-- Let a freeze give a step credit while the remaining time covers the flush at the actual rate. This changes the margin of every freeze that waits for a job.
+- Count unreachable holders among the two losses: four still interrupt it, since five disks store a quarter less than six.
+- In `CreditGranter::update_time_limit`, keep the limit while a holder is unreachable, up to what the other disks flush in 48% of the deadline: none does, and the alarms take 11.4 to 14.5 s.
+  This is the best candidate. It is not adopted yet, since it spends the margin for a further loss or a disk at half speed, and those cases were not measured.
+- Let a freeze give a step credit while the remaining time covers the flush at the actual rate. This changes the margin of every freeze that waits for a job, and was not tried.
 
 **Test.** `AlarmCredit.IdleNodeThatDiesBeforeTheAlarmInterruptsNoStep` is an expected failure: 23.5 s, with 11.5 s predicted. With a death 0 or 1 s before the alarm, the simulated step ends in time.
