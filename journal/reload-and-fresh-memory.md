@@ -16,7 +16,7 @@ In the first rehearsal on 36 machines (3 cores and 6.5 GB of state each), with a
 | The preload pauses from a freeze until the thaw | In the second rehearsal, with an alarm in the reload, the median host had all its frames 21 s after `running`, and the starved one after 36 s. In the first, a healthy host had needed about 55 s. The other changes were in that build too. |
 | The preload gives frames to the node's own zero pages: one chunk at a time beside loads, and then eight | It uses the processors that wait for the disks. Not timed alone. The pages that a home adopts from a lost node get none, since they will leave. |
 | The preload lasts until its last stripes have arrived | The job's hold at its boundary no longer ends early on slow disks. |
-| `FrameReserve`: a node that waits for its cluster touches its share of the resuming jobs, and frees 8 MiB just before each 8 MiB of frames | **Not measured** before the large run; see below. |
+| `FrameReserve`: a node that waits for its cluster touches its share of the resuming jobs, and frees 8 MiB just before each 8 MiB of frames | Not timed alone. In the reload of [the third run with 2 TB](where-the-time-goes.md#the-third-run-with-2-tb), fresh memory was at most 6% of two hosts' samples, against 20% in a rehearsal without it. |
 
 The reserve relies on the kernel allocating the pages that were freed last. The development machine could not show the gain, since it had 50 GB of small free
 fragments, which stay backed: filling 4 GiB of a memfd took 2.2 to 2.5 core seconds without a reserve and 2.1 to 2.3 with one, while touching the reserve's huge pages took 6.2 to 6.6.

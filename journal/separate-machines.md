@@ -142,7 +142,9 @@ Each machine had 4 cores and ran 25 nodes as one rack, with 3 MB/s disks, 25 MB/
 | The leader's rack, with no tasks, is cut off at an alarm | 35 s; the status once advised `floe restore` | **109 s,** of which the drop's stop took 77 s. No sample of the status said `degraded`. |
 
 In the first row the status alternated between `PROTECTED` and `UNPROTECTED`, as up to 14 nodes of the slow machine missed heartbeats. Its prediction followed the link only during the flush.
-Up to 74 nodes were also `unreachable` for 3 s during one job's initialization, with no fault. Each thaw came 24 s or more after the mains returned, against 6 s on 36 machines.
+Up to 74 nodes were also `unreachable` for 3 s during one job's initialization, with no fault. Each thaw came 24 s or more after the mains returned, against 6 s on 36 machines, since nodes poll the UPS less often in a larger cluster.
+
+The stop of 77 s was [H1045](bugs/H1045-relayed-dials-hold-handshake-slots.md), whose fix has not run at this size. The election is [H1046](bugs/H1046-election-after-restore.md).
 
 ## Open
 

@@ -18,6 +18,68 @@ No single machine holds 2 TB, and on one machine all nodes share the processors,
 7. On 1,000 nodes, 25 on each of 40 machines: does an alarm complete beside a slow link, after a rack's loss and with the leader's rack cut off, with no
    needless election? 1,000 nodes overload one machine's 32 cores.
 
+## The third run with 2 TB
+
+The code is 29b6f04b, with **default settings:** a deadline of 4 minutes, a checkpoint every 5, and a NUT server. The sampling and the columns are those of
+[the first run](#the-first-run-with-2-tb). It had 350 machines with 110 MB/s disks, so that 950 tasks still had a core each after 32 had gone. That left 100 cores free at the start,
+where the second run had 40. The job made 140 steps, and ran once through:
+
+1. two periodic checkpoints, and one requested while tasks moved;
+2. an alarm and a thaw;
+3. an alarm 14 s into a requested checkpoint, which was meant to meet the worst prediction but met 107 s, against a peak of 295 s in the first steps;
+4. a power cut, which dropped no unsynced write, and the destruction of two machines in different holder sets;
+5. an alarm 4 s into the reload, which completed in 1.7 s, and a thaw;
+6. a detach of 30.
+
+Its digest is `ad390e25e9d42f4bd26151408d2400fe78cc8c17a96205db1df80c03bd278d91`. TWIN_DIGEST
+
+| Phase | Time, s | Limit, s | 50%; 90%; last, s | Cores: task; node; other; idle | MB/s a machine: sent; disk | Tasks: running; wait for a page; wait for other tasks |
+|---|---|---|---|---|---|---|
+| Initialization | 33.2 | 6.5 | All at its end | 8; 15; 13; 65% | 15; 0 | 14; 21; 64% |
+| First time step | 20.3 | 4.0 | 4.2; 5.6; 9.1 for the frames | 7; 60; 19; 14% | 14; 0 | 12; 73; 13% |
+| A later step | 3.5 to 7; median 4.5 | 1.5 | Compute: median 1.6; last 3.1 to 6.3 | 33; 2; 4; 60% | 8; 0 | 38; 0; 61% |
+| A move of 101 tasks, for balance | 100 | 20 | 15; 47; 77, for the receivers' frames | 1; 5; 11; 83% | 19; 9 | 1; 1; 98% |
+| Periodic checkpoint, which cost the job 10 s, twice | 10.6 | 7.9, for 305 GB | 9.1; 9.9; 10.3 | 15; 22; 32; 31% | 96; 88 | 34; 21; 42% |
+| **Alarm to safe** | **14.0** | **8.0,** for 308 GB | 11.7; 12.8; 13.2 | 8; 12; 23; 56% | 74; 69 | 10; 0; 90% |
+| The same in a checkpoint | 16.3 | 8.0, for 309 GB | 12.5; 13.9; 15.8 | 11; 11; 22; 56% | 70; 64 | 13; 0; 86% |
+| Power-on until `running` | 40.1 | 30, the node timeout | | | | |
+| From then until full speed, with 14.5 s frozen | 46.3 | 9.4 | 20.5; 22.7; 35.6 for the frames | 1; 20; 14; 65% | 31; 60 read | 1; 2; 97% |
+| Detach of 30, which cost the job 82 s | 41.1, and 47.9 for the last | 20 | 32; 37; 38 for the leavers' frames | 1; 5; 8; 86% | 11; 2 | 2; 1; 97% |
+
+A cut's limit is its bytes at the disks' rate. That of a move or a detach is one host's 6.4 GB at 320 MB/s, a typical link. That of the reload is the cut's data at the disks' rate, and two steps.
+
+| Target | Second run | Now | Verdict | What stands in the way |
+|---|---|---|---|---|
+| Full speed 20 s after `running`, or 45 s beside starved machines | 314 s | 46 s, or 32 s without the time frozen | Met only without that time, beside starved machines | The frames were resident after 23 s on 90% of the machines. The last were three hosts of the lost tasks, which loaded at 60 MB/s and waited for pages for a third of the time. |
+| A throttled host is relieved within 30 s | Never | The decision came in 5 s. Steps were normal after 70 s. | **Missed** | The throttled step took 29 s, and one task's move 43 s. Its source, node 214, had a third of its time stolen and sent 10 to 50 MB/s. |
+| Alarm to safe in 12 s | 20.0 s | 14.0 s | **Missed,** but within twice the limit | 1.1 s until the freeze began, 2.2 s for the step's end, and 10.5 s for the flush. The fullest disks took 1,106 MB against a median of 865, which alone is 10.1 s. No tail remains. |
+| A checkpoint costs 6 s | 26 s | 10 s | **Missed** | The slowest host computes for 3.5 of each 4.5 s, so its flush adds to its step. [Touching memory ahead](memory-of-a-checkpoint.md) also moves a cost into earlier steps. |
+| A balanced step takes 2.2 s | 4.8 s | 4.5 s | **Missed** | Each step waits for the slowest of over 300 hosts, and which one that is changes within a minute. TWIN_STEP |
+
+- **The balancer's moves did not pay.** It predicted 1.9 s a step after moving 101 tasks, and 2.1 s after moving 20. Steps then took 3.5 to 6.5 s, since other hosts had become slow, and the two moves
+  stopped the job for about 150 s. A replay had predicted 2.2 to 2.6 s, with speeds that drifted far less. After the detach no core was free.
+- **A move is as slow as its slowest source,** which is the host that is being relieved. Node 95, with 36% of its time stolen, sent its raw pages at 30 to 85 MB/s for 80 s while
+  the whole job waited. Not tried: compressing the streamed pages, which would send a quarter of the bytes, and moving just after a checkpoint, so that ten disks serve the pages.
+- In the detach, the tasks' new hosts had half of their pages after 25 s. The rest arrived at under 45 MB/s until 62 s, after the view change. Not diagnosed.
+- **The status said `UNPROTECTED` for 36 s of the first four steps,** with predictions of up to 295 s, and for some seconds in moves and after the power-on. No alarm was raised in those first steps.
+- Fresh memory was 20% of a host's samples in the reload of a rehearsal. With [frames touched during the node timeout](reload-and-fresh-memory.md) it was at most 6%, on two other machines.
+
+### Rehearsals on 36 machines
+
+207 GB in 96 tasks, with default settings. Each column had other machines, and is one run. The second one's digest equals that of its MPI twin, whose steps took 2.5 s. The first was
+stopped before its digest, by a second job that the script started too early.
+
+| Seconds | a142e247 with two prototypes | 591a07bc |
+|---|---|---|
+| A later step | 3.0 | 3.3 |
+| Job time lost to a checkpoint | 24, 26 | 9.5, 10 |
+| Alarm to safe | 13.6, 18.6 | 12.0 |
+| Power-on without two machines | 53.6 | 38 |
+| First and second step after an alarm in the reload and its thaw | 75, 16 | 50, 4 |
+
+They showed that [a slow host is last because it also receives fragments](tail-of-a-cut.md), that [a checkpoint lowered the dirty limits](throttled-hosts.md), that
+[fresh memory](memory-of-a-checkpoint.md) was the largest cost, and that [a migration read swept stripes](swept-stripes-in-a-migration.md).
+
 ## The second run with 2 TB
 
 The job, the sampling and the columns are those of [the first run](#the-first-run-with-2-tb). The code is 6214382d, on 330 such machines with 116 MB/s disks and a
