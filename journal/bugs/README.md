@@ -51,7 +51,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L44](L44-detach-ignores-ups-runtime.md) | A detach was admitted by the configured deadline, not the UPS's runtime | fixed |
 | [L45](L45-two-deaths-of-five.md) | Two idle deaths among five nodes left too little rate | fixed |
 | [L46](L46-joined-slow-link.md) | The writers never measured their link to a joined holder | fixed |
-| [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | partly fixed |
+| [L47](L47-laptops-leave-together.md) | Laptops that left together ran out of battery | fixed |
 | [L48](L48-alarm-after-task-move.md) | An alarm just after a task's move interrupts the job | fixed |
 | [L49](L49-restarted-freeze-deadline.md) | A freeze that restarted forgot the UPS's shorter runtime | fixed |
 | [L50](L50-unreadable-cut-completed.md) | `down` and `verify` exited with 0 for a cut that was known to be unreadable | fixed |
@@ -225,10 +225,11 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L775](L775-pause-kills-output-filter.md) | A pause killed a rank's output filter with its lines | fixed |
 | [L776](L776-hdf5-file-cannot-be-reopened.md) | An open HDF5 file of the latest format could not be opened after a restart | fixed |
 | [L777](L777-final-restart-files-are-discarded.md) | The GROMACS recipe discarded the final checkpoint | fixed |
-| [L901](L901-ended-job-on-unmounted-file-system.md) | The files of an interrupted restore stay mixed if they are mounted after the power-on | open |
-| [L912](L912-upgrade-truncates-unrecorded-stream.md) | After an upgrade, a stream that only the old release's freeze has written is truncated and not named | open |
+| [L901](L901-ended-job-on-unmounted-file-system.md) | The files of an interrupted restore stayed mixed if they were mounted after the power-on | fixed |
+| [L912](L912-upgrade-truncates-unrecorded-stream.md) | After an upgrade, a stream that only the old release's freeze had written was truncated and not named | fixed |
 | [L916](L916-stream-in-large-object.md) | A checkpoint omitted a C++ stream in a large object | fixed |
-| [L917](L917-late-filter-open.md) | A filter that opens its file late loses the first step's lines | open |
+| [L917](L917-late-filter-open.md) | A filter that opened its file late lost the first step's lines | fixed |
+| [L918](L918-laptops-miss-their-detaches.md) | Laptops that run low together often miss their detaches | fixed |
 | [L922](L922-return-during-checkpoint-marks-home.md) | A laptop's return of saved pages made an idle home a writer | fixed |
 | [L940](L940-pause-hides-failed-signal-save.md) | A pause succeeded after a failed signal save | fixed |
 | [L944](L944-filter-buffer-is-lost-in-crash.md) | A power cut loses the lines that a rank's filter holds in a buffer of its own | open |
@@ -246,6 +247,10 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [L963](L963-new-job-evicts-restart-cut.md) | An unrelated `floe run` replaced a long job that had just failed, and its restart cut expired | fixed |
 | [L965](L965-job-output-exceeds-memory.md) | A cut needed five times the jobs' output in memory | fixed |
 | [L970](L970-refused-hand-over.md) | A refused hand-over of a job made every later cut fail | fixed |
+| [L1060](L1060-start-passes-header.md) | A new process overwrote the records after a header that its start had read or skipped | fixed |
+| [L1062](L1062-writeback-error-of-unwatched-file-system.md) | Another program's `sync` hid the writeback error of a task's closed file | fixed |
+| [L1070](L1070-cpp-stream-reads-past-header.md) | A C++ stream overwrote the records after a header that its start had read | partly fixed |
+| [L1080](L1080-node-reaches-only-previous-leader.md) | A new leader never reached a writer whose only link led to the previous leader | fixed |
 | [X1](X1-revocation-withdrawn.md) | A revocation withdrew an earlier one | fixed |
 | [X2](X2-predictable-temporary-file.md) | `floe invite` wrote its key into a file of another account | fixed |
 | [X3](X3-unbounded-metrics-port.md) | Any local account could abort a node or exhaust its memory through the metrics port | fixed |
@@ -352,18 +357,21 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [W779](W779-restart-directory-is-not-faithful.md) | The restart directory was not restored exactly | fixed |
 | [W780](W780-open-mpi-ranks-get-another-path.md) | Open MPI's ranks got another PATH | fixed |
 | [W781](W781-freeze-before-first-call-repeats-output.md) | A freeze before the first call after a restart repeated output | fixed |
-| [W900](W900-lost-index-before-first-change.md) | The loss of all undo logs goes unnoticed if the cut precedes the job's first change | open |
+| [W900](W900-lost-index-before-first-change.md) | The loss of all undo logs went unnoticed if the cut preceded the job's first change | fixed |
 | [W910](W910-exit-text-in-compressed-pipeline.md) | Text that the exit prints repeats in `model \| gzip > log.gz` | open |
 | [W913](W913-continued-stream-misbehaves.md) | A continued file ignored a seek, reported position 0, and kept a lock | fixed |
 | [W914](W914-first-step-reads-at-end.md) | A resumed step read its continued file at the end | partly fixed |
 | [W920](W920-jobs-resume-on-drained-ups.md) | Jobs resumed after a power-on although the UPS counted as empty | fixed |
 | [W953](W953-yield-hides-long-steps.md) | After one yield, the status ignored the measured step time | fixed |
 | [W954](W954-yield-beside-a-collective.md) | A polling step that also called a collective could not be stopped | fixed |
-| [W955](W955-fortran-order-disables-sign-check.md) | In Python, `order="F"` disables the check of an integer's sign | open |
+| [W955](W955-fortran-order-disables-sign-check.md) | In Python, `order="F"` disabled the check of an integer's sign | fixed |
 | [W956](W956-coarse-charge-gauge.md) | A charge that fell in large, slow steps started no freeze | fixed |
 | [W957](W957-ocean-longitude-gap.md) | floe-ocean interpolated across the gap of a regional file | fixed |
 | [W960](W960-export-of-replaced-region.md) | An export of a region that was deleted and created again wrote zeros | fixed |
 | [W964](W964-periodic-long-step.md) | The status forgot a long step that recurs | fixed |
+| [W1063](W1063-start-compresses-history-again.md) | A start that writes its history to a compressed file again repeats the records | open |
+| [W1064](W1064-exit-ends-nonadvancing-record.md) | A freeze or a move adds a line break to Fortran's non-advancing output | open |
+| [W1071](W1071-truncation-of-pipe-reader-is-skipped.md) | A new process that read a pipe kept a record that it had truncated | partly fixed |
 | [H1](H1-failed-power-on-ignores-late-nodes.md) | A failed power-on ignored the nodes that started late | fixed |
 | [H2](H2-drop-of-only-intact-copy.md) | A reader got SIGBUS after the drop of the node with the only intact fragment | fixed |
 | [H3](H3-leader-undoes-thaw.md) | A new leader undid the operator's thaw | fixed |
@@ -507,8 +515,8 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H785](H785-rollback-returns-job-to-ended-allocation.md) | A rollback returned a job to its ended allocation | fixed |
 | [H786](H786-signal-save-times-out-early.md) | A signal save was abandoned after 10 s | fixed |
 | [H787](H787-calls-change-read-only-region.md) | `read` into a read-only region raised SIGSEGV, and its client could delete the region | fixed |
-| [H911](H911-checkpoint-pauses-for-unknown-library.md) | A job returns paused from a checkpoint because it links an unknown library | open |
-| [H915](H915-deferral-with-unequal-call-counts.md) | A deferred yield blocks a job for 5 s if its tasks make different numbers of exchanges | open |
+| [H911](H911-checkpoint-pauses-for-unknown-library.md) | A job returned paused from a checkpoint because it linked an unknown library | partly fixed |
+| [H915](H915-deferral-with-unequal-call-counts.md) | A deferred yield blocks a job for 5 s if its tasks make different numbers of exchanges | fixed |
 | [H921](H921-failed-host-activated.md) | A node that had already failed became an active host, and caused a rollback | fixed |
 | [H924](H924-status-hides-alarm-of-starting-leader.md) | The status advised a restore that a recorded alarm refused | fixed |
 | [H941](H941-old-allocation-pauses-job.md) | The command of an ended allocation paused the job in its next one | fixed |
@@ -519,9 +527,20 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H967](H967-backup-with-job-output-fills-disks.md) | The restore of a backup whose job output did not fit hung, and left the disks full | fixed |
 | [H968](H968-rejoin-reverts-reloaded-rates.md) | A laptop forgot the rates that SIGHUP had applied when it rejoined | fixed |
 | [H969](H969-lock-wakeup-interrupts-next-call.md) | After a wait for a lock in a region, the next blocking call can fail with EINTR | open |
-| [H976](H976-alarm-late-in-checkpoint-on-three-copies.md) | On disks of exactly three copies, an alarm late in a checkpoint interrupts the job | open |
+| [H976](H976-alarm-late-in-checkpoint-on-three-copies.md) | On disks of exactly three copies, an alarm late in a checkpoint interrupts the job | fixed |
 | [H985](H985-failed-signal-save-stalls-in-finalize.md) | A failed signal save stalled the job for 10 minutes | fixed |
 | [H986](H986-finished-job-fails-in-read-only-directory.md) | A finished job failed if its working directory was read-only | fixed |
+| [H1010](H1010-compression-pins-drain-rate.md) | Compression kept a lowered drain rate low for good | fixed |
+| [H1011](H1011-checkpoint-lowers-limits.md) | A checkpoint cut the dirty limits of healthy hosts below their working sets | fixed |
+| [H1012](H1012-power-on-lowers-limits.md) | A power-on left healthy hosts with a low dirty limit for their first step | fixed |
+| [H1013](H1013-stall-pins-disk-rate.md) | One stall at the end of a flush kept the whole cluster's dirty limit low | fixed |
+| [H1045](H1045-relayed-dials-hold-handshake-slots.md) | Relayed dials to a dead rack starved every new link | fixed |
+| [H1046](H1046-election-after-restore.md) | A needless election just after a restore of 1,000 nodes | open |
+| [H1061](H1061-program-of-32-bits-pauses-job.md) | A restore paused a job that had run a 32-bit program | fixed |
+| [H1081](H1081-oracle-restarts-time-of-outage.md) | The boundary oracle counted an outage's time from the capture | fixed |
+| [H1082](H1082-pin-refused-beside-full-disk.md) | A pin was refused once another program had filled one disk of three | fixed |
+| [H1090](H1090-idle-death-lowers-dirty-limits.md) | An idle node's death shortly before an alarm interrupts a job that is near its dirty limit | open |
+| [H1091](H1091-prediction-omits-wait-for-checkpoint.md) | An alarm that waits for a checkpoint exceeds the prediction | open |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
