@@ -46,6 +46,14 @@ Testers and developers (all models) saw each of these, but none is diagnosed or 
 | Simulator | A simulated task's flush at a cut does not wait for its node's lease, as a real one does. No seed has shown that. |
 | Model | `models/formation.pml` has three nodes and no controllers, so it lacks the rules for racks ([L258 and L320](bugs/README.md)). It also lacks the rule that a copy denies no seal ([L60](bugs/L60-power-on-serves-earlier-cut.md)). |
 
+## From the run with 2 TB
+
+| Area | What was seen |
+|---|---|
+| Moves | [Moves off starved hosts](where-the-time-goes.md#the-third-run-with-2-tb) stopped the job for 43 to 100 s. After a detach's view change, the rest of the moved pages arrived at under 45 MB/s. |
+| Prediction | It reached 295 s in the job's first steps, and 256 s for half a second when one node's rate fell. The alarms took 14 and 16 s against a predicted 107. |
+| Migrations | The leader logged `rebalancing failed: node N did not finish in time` three times. The migrations completed. |
+
 ## Untested
 
 | What | Why |

@@ -31,7 +31,8 @@ where the second run had 40. The job made 140 steps, and ran once through:
 5. an alarm 4 s into the reload, which completed in 1.7 s, and a thaw;
 6. a detach of 30.
 
-Its digest is `ad390e25e9d42f4bd26151408d2400fe78cc8c17a96205db1df80c03bd278d91`. TWIN_DIGEST
+Its digest is `ad390e25e9d42f4bd26151408d2400fe78cc8c17a96205db1df80c03bd278d91`. The model's MPI twin then ran the same
+140 steps under `floe mpirun`, on the 318 remaining machines and with no fault, and **printed the same digest.**
 
 | Phase | Time, s | Limit, s | 50%; 90%; last, s | Cores: task; node; other; idle | MB/s a machine: sent; disk | Tasks: running; wait for a page; wait for other tasks |
 |---|---|---|---|---|---|---|
@@ -54,7 +55,7 @@ A cut's limit is its bytes at the disks' rate. That of a move or a detach is one
 | A throttled host is relieved within 30 s | Never | The decision came in 5 s. Steps were normal after 70 s. | **Missed** | The throttled step took 29 s, and one task's move 43 s. Its source, node 214, had a third of its time stolen and sent 10 to 50 MB/s. |
 | Alarm to safe in 12 s | 20.0 s | 14.0 s | **Missed,** but within twice the limit | 1.1 s until the freeze began, 2.2 s for the step's end, and 10.5 s for the flush. The fullest disks took 1,106 MB against a median of 865, which alone is 10.1 s. No tail remains. |
 | A checkpoint costs 6 s | 26 s | 10 s | **Missed** | The slowest host computes for 3.5 of each 4.5 s, so its flush adds to its step. [Touching memory ahead](memory-of-a-checkpoint.md) also moves a cost into earlier steps. |
-| A balanced step takes 2.2 s | 4.8 s | 4.5 s | **Missed** | Each step waits for the slowest of over 300 hosts, and which one that is changes within a minute. TWIN_STEP |
+| A balanced step takes 2.2 s | 4.8 s | 4.5 s | **Missed** | Each step waits for the slowest of over 300 hosts, and which one that is changes within a minute. The MPI twin took 4.2 s on the same hosts, one after the other, so Floe ran at 0.93 of its speed. |
 
 - **The balancer's moves did not pay.** It predicted 1.9 s a step after moving 101 tasks, and 2.1 s after moving 20. Steps then took 3.5 to 6.5 s, since other hosts had become slow, and the two moves
   stopped the job for about 150 s. A replay had predicted 2.2 to 2.6 s, with speeds that drifted far less. After the detach no core was free.
