@@ -65,6 +65,21 @@ A cut's limit is its bytes at the disks' rate. That of a move or a detach is one
 - **The status said `UNPROTECTED` for 36 s of the first four steps,** with predictions of up to 295 s, and for some seconds in moves and after the power-on. No alarm was raised in those first steps.
 - Fresh memory was 20% of a host's samples in the reload of a rehearsal. With [frames touched during the node timeout](reload-and-fresh-memory.md) it was at most 6%, on two other machines.
 
+### Beside 3ba315a6, on one machine
+
+Three alternating runs on an idle 32-core EPYC. The ocean rows are from 10 local nodes, of which two have 3 cores and 3 tasks each, with ETOPO60 refined 7 times. They check no digest.
+
+| Seconds | 3ba315a6 | b83a816e |
+|---|---|---|
+| Ocean: the first step after a power-on | 27.3, 31.2, 27.5 | 5.7, 6.0, 5.6 |
+| The second | 7.0, 7.1, 6.3 | 0.6, 0.9, 0.6 |
+| Time lost to a checkpoint; no gain shows on healthy hosts with fast fresh memory | 1.5, 3.1, -0.7 | 3.1, 3.4, 1.2 |
+| Alarm to safe | 6.4, 6.7, 6.3 | 6.5, 6.5, 6.4 |
+| `freeze.py --nodes 256 --dirty 1144` | 12.36, 12.35, 12.37 | 12.37, 12.36, 12.47 |
+| `detach.py` for 30 of 1,000 nodes, one run; its prediction | 7.7; 34 | 9.1; 74 |
+
+One pair does not settle whether that detach has become slower.
+
 ### Rehearsals on 36 machines
 
 207 GB in 96 tasks, with default settings. Each column had other machines, and is one run. The second one's digest equals that of its MPI twin, whose steps took 2.5 s. The first was
