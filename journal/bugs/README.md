@@ -541,6 +541,7 @@ breaks another promise, and **K** was first recorded as a limit or a test failur
 | [H1082](H1082-pin-refused-beside-full-disk.md) | A pin was refused once another program had filled one disk of three | fixed |
 | [H1090](H1090-idle-death-lowers-dirty-limits.md) | An idle node's death shortly before an alarm interrupts a job that is near its dirty limit | open |
 | [H1091](H1091-prediction-omits-wait-for-checkpoint.md) | An alarm that waits for a checkpoint exceeds the prediction | open |
+| [H1100](H1100-late-drop-beside-slow-leaving-laptop.md) | A dead node is dropped over a minute late while a laptop leaves over a slow link | open |
 | [K7](K7-dead-writer.md) | A writer dies with the only copy of its writes | no fix possible |
 | [K8](../earlier-limits.md) | Nodes that share a disk each got credit for all of it | fixed |
 | [K9](K9-library-buffers.md) | A cut omits what a library has buffered | fixed |
