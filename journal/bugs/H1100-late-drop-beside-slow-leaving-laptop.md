@@ -10,4 +10,4 @@ An alarm with a deadline of 40 s completed in 23 s in that state, once.
 
 **Cause.** Not diagnosed. The drop probably waits for the laptop, whose link may be full of the [new probes of its rate](../throttled-hosts.md).
 
-**Test.** None yet. W721's case shows it, with a bound on the time of the drop.
+**Test.** `test_idle_node_is_dropped_soon_after_its_timeout`, an expected failure. It is not strict, since it failed in 8 of 10 runs.
